@@ -8,7 +8,9 @@ import io.signalbox.store.protocol.GossipView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * An operator who grows and shrinks the store and replaces its nodes, while all other faults go on.
@@ -97,9 +99,26 @@ final class Resizing {
                 copies = wantedCopies;
                 world.counters().count("store: changed to " + copies + " copies");
               } else {
+                if (isRefusedForACrowdedZone(status)) {
+                  note("grow", store.addMachine());
+                }
                 store.operator().loop().schedule(POLL_PAUSE, this::askForCopies);
               }
             });
+  }
+
+  /** The operator takes the advice only if it is right: no zone may have three of five copies. */
+  private boolean isRefusedForACrowdedZone(StoreStatus status) {
+    Map<String, Long> byZone =
+        store.machines().stream()
+            .collect(
+                Collectors.groupingBy(it -> world.shape().zoneOf(it.name), Collectors.counting()));
+    return byZone.values().stream().mapToLong(it -> Math.min(it, 2)).sum() < 5
+        && status
+            .view()
+            .flatMap(it -> it.objectionToCopies(wantedCopies))
+            .filter(it -> it.endsWith("add a node in another zone"))
+            .isPresent();
   }
 
   private interface Removal {
