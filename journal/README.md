@@ -406,6 +406,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [Long TTLs by monotonic time](long-ttls-by-monotonic-time.md)
 - [Deadlines hold within a capacity](deadlines-within-a-capacity.md)
 - [Seeds without marks](seeds-without-marks.md): what the failing seeds were, and a second reading of the checker
+- [What new seeds found in 0.4](what-new-seeds-found-in-0.4.md), and the planted defects that nothing caught
 - [A busy server's share of a rack was ended twice](bug-a-busy-server-was-taken-over.md)
 
 **Defaults and commands that are safe without options**

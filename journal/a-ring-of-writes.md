@@ -27,3 +27,4 @@ It takes 80 MB where the generations took 64. An old reader still costs up to th
 - We thought that the table had to fit a cache. A miss costs about 12 ns when many overlap. What cost more was the wrong guesses of linear probing.
 - A hot hash first kept its place only within a 32nd of the ring. In the simulator's smallest ring that is eight places, so a few hot keys pushed out everything, and on slow disks no expirer could claim a slice for 17 s.
   A fixed seed found that after it had been merged. A hash now keeps its place within the newest eighth (`ResolverTest.aFewHotHashesPushNothingOutOfASmallRing`).
+- A ring that had turned first aborted every older reader. [New seeds](what-new-seeds-found-in-0.4.md#a-ring-that-has-turned) showed locks staying for it.
