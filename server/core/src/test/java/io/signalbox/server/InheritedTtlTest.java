@@ -184,8 +184,7 @@ class InheritedTtlTest {
     ahead = ofMinutes(12);
     startServer();
     load();
-    var noNote = Transaction.blind(List.of(new Mutation.Clear(new Key("g\0b".getBytes(UTF_8)))));
-    rig.<Outcome>ask(done -> rig.store.connect(rig.clientLoop).commit(noNote, done));
+    clearTheNoteOfTheLoadsEnd();
     ahead = ahead.plusSeconds(secondsAhead);
 
     checkGoesAt(rig.now().plus(TTL));
@@ -281,13 +280,28 @@ class InheritedTtlTest {
   @Test
   void oneThatWasLoadedInTheOldFormatGoesTwoMinutesAfterThat() {
     rig = Rig.ofOldFormat(0);
-    checkGoesWithItsChild(ofSeconds(130), ofSeconds(118));
+    loadWithAChild(ofSeconds(130));
+    clearTheNoteOfTheLoadsEnd();
+    checkGoesAfterItsChild(ofSeconds(118));
+  }
+
+  private void clearTheNoteOfTheLoadsEnd() {
+    var noNote = Transaction.blind(List.of(new Mutation.Clear(new Key("g\0b".getBytes(UTF_8)))));
+    rig.<Outcome>ask(done -> rig.store.connect(rig.clientLoop).commit(noNote, done));
   }
 
   private void checkGoesWithItsChild(Duration ttl, Duration later) {
+    loadWithAChild(ttl);
+    checkGoesAfterItsChild(later);
+  }
+
+  private void loadWithAChild(Duration ttl) {
     Rig old = new Rig(1);
     old.connect(0).must(withTtl("/t", ttl), create("/t/child", Client.PERSISTENT));
     assertThat(new Copy(old).finish().load(rig)).isCompleted();
+  }
+
+  private void checkGoesAfterItsChild(Duration later) {
     startServer();
     rig.runFor(ofMinutes(3));
     rig.connect(server).must(delete("/t/child"));

@@ -211,9 +211,9 @@ final class Frontend {
         refuse("this node knows of no other member");
       } else if (message instanceof Message.Stamped stamped) {
         orderNodeFor(sender).ifPresent(it -> it.receive(sender.node(), stamped));
-      } else if (message instanceof OrderMessage order) {
-        orderNodeFor(sender).ifPresent(it -> it.receive(sender.node(), order));
-      } else {
+      } else if (!(message instanceof OrderMessage)) {
+        // Those come unstamped from a node of 0.3 that has yet to learn the format, and are
+        // dropped.
         Codec.require(message instanceof Message.ToData, "a message between nodes");
         parts.ifPresent(it -> it.data().receive(sender.node(), (Message.ToData) message));
       }

@@ -519,6 +519,14 @@ public final class StoreNode {
       }
       parts.ifPresent(_ -> identity.requireNotOutgrown(report.clusterId(), report.layoutEpoch()));
       identity.requireNoCopyOf(report);
+      if (!report.release().supports(Release.FORMAT_0_4)
+          && report.clusterId() == identity.clusterId()) {
+        // A peer with a later layout will introduce that, and it may have a later format.
+        identity
+            .layout()
+            .filter(it -> it.epoch() >= report.layoutEpoch())
+            .ifPresent(it -> it.requireFormatToShareWith(report.self().address()));
+      }
       gossip.hear(link, report);
       identity
           .introductionFor(report)

@@ -11,11 +11,16 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Release;
 import io.signalbox.store.disk.BlockFile;
+import io.signalbox.store.layout.Layout;
 import io.signalbox.store.protocol.Message;
+import io.signalbox.store.protocol.Position;
+import io.signalbox.store.protocol.Report;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What this release does when it meets another. UpgradeTest has two real ones work together. */
 class ReleasesTest {
@@ -93,17 +98,7 @@ class ReleasesTest {
   @Test
   void aDiskThatHasSeenANewerFormatIsLeftAlone() {
     story.cluster.losePower(0);
-    var disk = story.cluster.disks[0];
-    Identity.Stored old = Identity.RECORDS.decode(BlockFile.readFirstBlock(disk, "identity"));
-    var raised =
-        new Identity.Stored(
-            old.cluster(),
-            old.clusterId(),
-            old.node(),
-            old.address(),
-            old.first(),
-            old.latest().withFormat(NEXT));
-    BlockFile.write(disk, "identity", List.of(Identity.RECORDS.encode(raised)));
+    setFormatOnTheFirstDisk(NEXT);
 
     assertThatThrownBy(() -> story.cluster.start(0))
         .isInstanceOf(FormatMismatch.class)
@@ -125,6 +120,79 @@ class ReleasesTest {
         .hasMessageContaining(MISMATCH);
   }
 
+  @Test
+  void aStoreOfTheOldestFormatRaisesItselfToThatOfTheLastRelease() {
+    story.foundInTheFormatOf02();
+    story.write(1);
+    story.letPass(1000);
+
+    assertThat(story.view().layout().format()).isEqualTo(Release.FORMAT_0_3);
+  }
+
+  /** A peer whose layout is later may have left that format. */
+  @ParameterizedTest
+  @CsvSource({"2, 0, true", "2, 1, false", "3, 0, false"})
+  void inTheOldestFormatANodeStopsBesideAnOlderOne(int format, int epochsAhead, boolean stops) {
+    long clusterId = clusterId();
+    story.cluster.crash();
+    Layout layout = setFormatOnTheFirstDisk(format);
+    story.cluster.start(0);
+    List<RuntimeException> thrown = new ArrayList<>();
+    story.cluster.process(0).onThrow(thrown::add);
+    var older = new Release("0.3.0", 2, 3);
+    var report =
+        new Report(
+            clusterId,
+            layout.members().get(1),
+            older,
+            0,
+            0,
+            layout.epoch() + epochsAhead,
+            "",
+            List.of(1),
+            0,
+            Report.Order.NONE,
+            Report.Data.NONE);
+    Story.Wire wire = story.dial(0);
+    wire.link.send(new Message.Hello(older, Message.Role.PEER, "test", clusterId, 1).encode());
+    wire.link.send(report.encode());
+    story.letPass(100);
+
+    assertThat(thrown).hasSize(stops ? 1 : 0).allSatisfy(ReleasesTest::assertThatItNamesTheStep);
+  }
+
+  @Test
+  void soDoesAClient() {
+    Layout now = story.view().layout();
+    Layout layout = now.withFormat(Release.CURRENT.oldestFormat());
+    answerAsTheThirdNode(
+        new Message.Welcome(clusterId(), 2, 1, layout),
+        new Message.PollAnswer(1, 1, new Position(1, 1), layout.voters()));
+
+    assertThatThrownBy(() -> story.letPass(1000)).satisfies(ReleasesTest::assertThatItNamesTheStep);
+  }
+
+  private static void assertThatItNamesTheStep(Throwable refusal) {
+    assertThat(refusal)
+        .isInstanceOf(FormatMismatch.class)
+        .hasMessageContaining("run Signalbox 0.3 on every node and confirm that");
+  }
+
+  private Layout setFormatOnTheFirstDisk(int format) {
+    var disk = story.cluster.disks[0];
+    Identity.Stored old = Identity.RECORDS.decode(BlockFile.readFirstBlock(disk, "identity"));
+    var raised =
+        new Identity.Stored(
+            old.cluster(),
+            old.clusterId(),
+            old.node(),
+            old.address(),
+            old.first(),
+            old.latest().withFormat(format));
+    BlockFile.write(disk, "identity", List.of(Identity.RECORDS.encode(raised)));
+    return raised.latest();
+  }
+
   private long clusterId() {
     return story.view().report(0).orElseThrow().clusterId();
   }
@@ -138,6 +206,10 @@ class ReleasesTest {
 
   /** Puts a node of a store that has been upgraded in the place of the third. */
   private void turnAllAway(long clusterId) {
+    answerAsTheThirdNode(new Message.Incompatible(clusterId, NEXT));
+  }
+
+  private void answerAsTheThirdNode(Message... answers) {
     story.write(1);
     story.cluster.losePower(2);
     Loop loop = story.cluster.simulation.newProcess().newLoop();
@@ -148,7 +220,7 @@ class ReleasesTest {
                 new Link.Receiver() {
                   @Override
                   public void onFrame(ByteBuffer frame) {
-                    link.send(new Message.Incompatible(clusterId, NEXT).encode());
+                    List.of(answers).forEach(it -> link.send(it.encode()));
                     link.close();
                   }
 

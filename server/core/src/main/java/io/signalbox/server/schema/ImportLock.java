@@ -4,7 +4,6 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
-import io.signalbox.runtime.Release;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -76,12 +75,10 @@ public final class ImportLock {
     write(new State(loader, held.loadedZxid, true), into);
   }
 
-  public void open(long loadedZxid, boolean isRestore, int format, TransactionBuilder into) {
+  public void open(long loadedZxid, boolean isRestore, TransactionBuilder into) {
     write(new State(0, loadedZxid, true), into);
-    if (format >= Release.FORMAT_0_3) {
-      byte[] kind = isRestore ? new byte[] {1} : Keyspace.PRESENT;
-      into.add(new Mutation.SetVersionstampedValue(Keyspace.opened(), 0, kind));
-    }
+    byte[] kind = isRestore ? new byte[] {1} : Keyspace.PRESENT;
+    into.add(new Mutation.SetVersionstampedValue(Keyspace.opened(), 0, kind));
   }
 
   /** Whether the last load is known to have come from a backup. */

@@ -2,7 +2,6 @@ package io.signalbox.server.standby;
 
 import io.signalbox.contract.Limits;
 import io.signalbox.contract.Outcome;
-import io.signalbox.runtime.Release;
 import io.signalbox.server.archive.Moment;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.schema.Ancestry;
@@ -281,7 +280,7 @@ public final class Promotion {
           StandbyTable.forgetOwners(into);
           tables.storeTime().writeSource(state.millis(), into);
           state.source().ancestry().restored(aboveZxid, marginFor(state.loss()), now).write(into);
-          tables.importLock().open(state.zxid(), true, Release.FORMAT_0_4, into);
+          tables.importLock().open(state.zxid(), true, into);
         });
   }
 

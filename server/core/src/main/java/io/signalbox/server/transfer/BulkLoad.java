@@ -9,7 +9,6 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.RuleTable;
-import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.tree.TreeTransaction;
@@ -19,7 +18,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -47,7 +45,7 @@ public final class BulkLoad {
 
   private static final int SESSION_BYTES = 128;
 
-  private record Ending(ImportLock.State importLock, OptionalInt format, long lastOrder) {}
+  private record Ending(ImportLock.State importLock, long lastOrder) {}
 
   private record Turn(ImportLock.State importLock, long batches) {}
 
@@ -252,17 +250,13 @@ public final class BulkLoad {
 
   private void releaseLock(Runnable done) {
     access.transact(
-        view ->
-            new Ending(
-                view.get(tables.importLock().state()),
-                StoredFormat.check(view),
-                view.get(RuleTable.lastOrder())),
+        view -> new Ending(view.get(tables.importLock().state()), view.get(RuleTable.lastOrder())),
         ending -> {
           ImportLock.State importLock = ending.importLock;
           TransactionBuilder builder = new TransactionBuilder();
           if (importLock.isLocked() || importLock.loadedZxid() != expected.zxid()) {
             requireOwn(importLock, builder);
-            tables.importLock().open(expected.zxid(), isRestore, ending.format.orElse(0), builder);
+            tables.importLock().open(expected.zxid(), isRestore, builder);
             tables.storeTime().writeSource(expected.lastMillis(), builder);
             expected.ancestry().ifPresent(it -> it.write(builder));
             if (expected.hasRules()) {

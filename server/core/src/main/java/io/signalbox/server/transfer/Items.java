@@ -1,6 +1,5 @@
 package io.signalbox.server.transfer;
 
-import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.ImportLock;
@@ -12,7 +11,6 @@ import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.ReapCandidates.Candidate;
 import io.signalbox.server.schema.RuleTable;
 import io.signalbox.server.schema.SessionState;
-import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
 import java.util.Arrays;
@@ -56,10 +54,9 @@ final class Items {
         new Item.Session(
             id, state.canBeResumed(), state.timeoutMillis(), Passwords.current(state.password()));
     if (state.live() && state.epoch() == ImportLock.State.LOADED_EPOCH) {
-      boolean mayLimit = StoredFormat.check(view).orElse(0) >= Release.FORMAT_0_3;
       boolean isRestored = view.get(view.tables().importLock().wasRestore());
       for (Heartbeat loaded : view.get(view.tables().expiry().heartbeat(id))) {
-        session = mayLimit ? session.limitedTo(loaded.received(), isRestored) : session;
+        session = session.limitedTo(loaded.received(), isRestored);
       }
     }
     return Optional.of(session);

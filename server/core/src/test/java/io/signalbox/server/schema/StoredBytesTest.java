@@ -420,8 +420,8 @@ class StoredBytesTest {
 
   private void showTransfers() {
     show("A held import lock", into -> tables.importLock().emptyAndLock(SESSION, OLD_ZXID, into));
-    show("The end of a load", into -> tables.importLock().open(OLD_ZXID, false, 3, into));
-    show("The end of a restore", into -> tables.importLock().open(OLD_ZXID, true, 3, into));
+    show("The end of a load", into -> tables.importLock().open(OLD_ZXID, false, into));
+    show("The end of a restore", into -> tables.importLock().open(OLD_ZXID, true, into));
     show("A loader's progress", into -> tables.importLock().writeBatches(7, 41, into));
     show("A backup", into -> tables.changeLog().start(SESSION, into));
     show(

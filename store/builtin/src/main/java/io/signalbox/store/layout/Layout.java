@@ -1,6 +1,7 @@
 package io.signalbox.store.layout;
 
 import io.signalbox.runtime.Address;
+import io.signalbox.runtime.FormatMismatch;
 import io.signalbox.runtime.Release;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,6 +70,22 @@ public record Layout(
   /** Stops the process if its release lacks this format. */
   public void requireSupportedFormat() {
     Release.CURRENT.require("the store", format);
+  }
+
+  /**
+   * Stops the process if the store is still in the format of 0.2. This release sends and stores the
+   * forms of 0.3 even there, which 0.2 cannot read. See journal/releasing-0.4.md.
+   *
+   * @param older a node that runs such a release
+   */
+  public void requireFormatToShareWith(Address older) {
+    if (format < Release.FORMAT_0_3) {
+      throw new FormatMismatch(
+          ("the store is still in the format of Signalbox 0.2, in which %s cannot work beside the"
+                  + " older node at %s: run Signalbox 0.3 on every node and confirm that with its"
+                  + " 'signalbox upgrade --confirm', or stop all nodes before you start any as %s")
+              .formatted(Release.CURRENT, older, Release.CURRENT.version()));
+    }
   }
 
   public List<Integer> voters() {

@@ -38,7 +38,7 @@ final class Headroom {
     return isUsedUp;
   }
 
-  /** Until a node has told its capacity, which needs the format of 0.3, the mark is a low guess. */
+  /** Until a node has told its capacity, the mark is a low guess. */
   private long markOf(int node, Report.Data data, GossipView view) {
     long fullAt = fullAtBytes.computeIfAbsent(node, _ -> data.usedBytes());
     Message.Capacity told = view.capacities().byNode().get(node);

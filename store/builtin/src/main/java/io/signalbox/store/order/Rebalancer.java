@@ -92,6 +92,10 @@ final class Rebalancer {
       LOG.warn("Replacing layout {}, which the order log has lost", view.layout().epoch());
       return Optional.of(layout.after(view.layout()));
     }
+    // No older node was heard, and this release has been writing the forms of 0.3 since it started.
+    if (layout.format() < Release.FORMAT_0_3) {
+      return Optional.of(layout.withFormat(Release.FORMAT_0_3));
+    }
     viewsSinceStep++;
     viewsSinceMembersChanged++;
     silentViews.keySet().removeIf(node -> !view.isSilent(node) || layout.member(node).isEmpty());
@@ -260,7 +264,7 @@ final class Rebalancer {
       Layout layout, List<Integer> wanted, int node, IntPredicate isOut) {
     List<Integer> voters = layout.voters();
     boolean isComplete = voters.size() >= layout.copies() && voters.size() % 2 == 1;
-    if (layout.format() < Release.FORMAT_0_3 || !isComplete) {
+    if (!isComplete) {
       return new Electorate(Stream.concat(voters.stream(), Stream.of(node)).sorted().toList());
     }
     String zone = layout.member(node).orElseThrow().failureDomain();

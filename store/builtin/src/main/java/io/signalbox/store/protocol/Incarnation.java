@@ -5,6 +5,6 @@ package io.signalbox.store.protocol;
  * taken the other's place.
  */
 public record Incarnation(int node, long number) {
-  /** The number of a process that gives none, as in a store whose format is from before 0.3. */
+  /** Below the number of any process. */
   public static final long UNNUMBERED = 0;
 }

@@ -69,10 +69,10 @@ class ReadIndexTest {
     learnOfCommit(NEW);
     ask();
     answer(1, 0, 1, OLD);
-    readIndex.onAnswer(store.links.get(1), new Message.PollAnswer(1, 1, NEW, newVoters));
+    answer(1, new Message.PollAnswer(1, 1, NEW, newVoters));
     assertThat(given).isEmpty();
 
-    readIndex.onAnswer(store.links.get(2), new Message.PollAnswer(1, 1, NEW, newVoters));
+    answer(2, new Message.PollAnswer(1, 1, NEW, newVoters));
     assertThat(given).containsExactly(NEW);
   }
 
@@ -81,11 +81,11 @@ class ReadIndexTest {
     Electorate joint = new Electorate(ScriptedNodes.VOTERS).sharing(2, 3);
     learnOfCommit(NEW);
     ask();
-    readIndex.onAnswer(store.links.get(0), new Message.PollAnswer(1, 1, OLD, joint));
-    readIndex.onAnswer(store.links.get(2), new Message.PollAnswer(1, 1, OLD, joint));
+    answer(0, new Message.PollAnswer(1, 1, OLD, joint));
+    answer(2, new Message.PollAnswer(1, 1, OLD, joint));
     assertThat(given).isEmpty();
 
-    readIndex.onAnswer(store.links.get(3), new Message.PollAnswer(1, 1, NEW, joint));
+    answer(3, new Message.PollAnswer(1, 1, NEW, joint));
     assertThat(given).containsExactly(NEW);
   }
 
@@ -95,8 +95,11 @@ class ReadIndexTest {
   }
 
   private void answer(long poll, int node, int term, Position synced) {
-    readIndex.onAnswer(
-        store.links.get(node), new Message.PollAnswer(poll, term, synced, ScriptedNodes.VOTERS));
+    answer(node, new Message.PollAnswer(poll, term, synced, ScriptedNodes.VOTERS));
+  }
+
+  private void answer(int node, Message.PollAnswer answer) {
+    readIndex.onAnswer(store.links.get(node), new Message.StampedPollAnswer(answer, 1, List.of()));
   }
 
   private void learnOfCommit(Position position) {

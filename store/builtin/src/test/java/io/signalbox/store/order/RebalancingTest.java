@@ -28,15 +28,21 @@ class RebalancingTest {
   private static final int VIEWS = 400;
 
   @Test
-  void inTheOldFormatVotersChangeOneAtATimeAndAreAddedBeforeAnyIsRemoved() {
-    Layout first = layout(5, 1, 2).withFormat(Release.FORMAT_0_3 - 1);
-    Layout second = step(first, Set.of()).orElseThrow();
-    Layout third = step(second, Set.of()).orElseThrow();
-    Layout fourth = step(third, Set.of()).orElseThrow();
+  void missingVotersAreAddedOneAtATimeAndBeforeAnyIsRemoved() {
+    Layout two = layout(5, 1, 2).withFormat(Release.FORMAT_0_3).withVoters(List.of(0, 1));
+    Layout five = step(two.withVoters(List.of(0, 1, 2, 3)), Set.of()).orElseThrow();
 
-    assertThat(second.voters()).containsExactly(0, 1, 2, 3);
-    assertThat(third.voters()).containsExactly(0, 1, 2, 3, 4);
-    assertThat(fourth.voters()).containsExactly(0, 2, 3, 4);
+    assertThat(step(two, Set.of()).orElseThrow().electorate().voterSets())
+        .containsExactly(List.of(0, 1, 3));
+    assertThat(five.voters()).containsExactly(0, 1, 2, 3, 4);
+    assertThat(step(five, Set.of()).orElseThrow().voters()).containsExactly(0, 2, 3, 4);
+  }
+
+  @Test
+  void theOldestFormatIsRaisedBeforeAnyOtherStep() {
+    Layout old = layout(5, 1, 2).withFormat(Release.CURRENT.oldestFormat());
+
+    assertThat(step(old, Set.of())).contains(old.withFormat(Release.FORMAT_0_3));
   }
 
   @Test
