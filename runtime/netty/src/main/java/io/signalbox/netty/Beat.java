@@ -21,7 +21,7 @@ final class Beat {
   private static final long QUIET_NANOS = Duration.ofMillis(20).toNanos();
 
   /** With so many of those in that time, the beat is at its longest. */
-  private static final int QUIET_CLIENTS_OF_A_CROWD = 200;
+  private static final int QUIET_CLIENTS_OF_A_CROWD = 80;
 
   private final long longestNanos;
   private final long originNanos;

@@ -24,7 +24,7 @@ class BeatTest {
 
   @Test
   void quietOnesLengthenItWithTheirRateAndOnlyWhileTheyCome() {
-    assertThat(restAfterTurnsOf(5, 1000 * MILLI)).isEqualTo(MILLI);
+    assertThat(restAfterTurnsOf(2, 1000 * MILLI)).isEqualTo(MILLI);
     assertThat(restAfterTurnsOf(500, 1000 * MILLI)).isEqualTo(2 * MILLI);
     assertThat(restAfterTurnsOf(2, MILLI)).isEqualTo(MILLI / 2);
   }
