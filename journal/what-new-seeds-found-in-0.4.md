@@ -18,8 +18,10 @@
 |---|---|
 | A larger ring in the simulator | A real ring has 32,768 places or more, but the same cliff, which 0.3's table did not have. |
 | **A write that may have lost its place stands for any hash of its bucket, and no others.** | Chosen. A link has its round, so that takes no memory. With 398 writes in a ring of 256, under 100 of 1,000 unwritten hashes conflict, where all did. |
+| **And a small ring has 2<sup>18</sup> buckets, not 2<sup>12</sup>.** | Chosen after 4300295 on 3536221c, where cleanups that each read dozens of keys still met false conflicts for 7 s. Under 10 of those 1,000 now conflict. It costs a small node up to 2 MB. |
 
-Both runs pass with the same slow disks if the new rule is switched on at the moment when those begin. A real ring has half as many buckets as places, so its cliff becomes only a steep slope.
+The first two runs pass with the same slow disks if the new rule is switched on at the moment when those begin. A large ring has half as many buckets as places, so its cliff becomes only a steep slope.
+Two tests need many false conflicts, and we broke one of them for half an hour. So a ring of under 64 places has one bucket, and behaves as before.
 
 ## Ephemerals behind held reads
 

@@ -22,8 +22,11 @@ final class RecentWrites {
   /** A hash keeps its place while that is in the newest of so many parts of the ring. */
   private static final int YOUNG_SHARE = 8;
 
-  /** Hot hashes that share a bucket would each take new places. */
-  private static final int MIN_BUCKETS = 1 << 12;
+  /** A small ring turns soon, and then only the buckets tell hashes apart. They take 2 MB. */
+  static final int MIN_BUCKETS = 1 << 18;
+
+  /** A ring with fewer places is for a test that needs false conflicts, and has one bucket. */
+  private static final int MIN_USEFUL_CAPACITY = 64;
 
   /** For each write, its hash with its fine byte, and the link to the one before. */
   private final long[] ring;
@@ -50,7 +53,8 @@ final class RecentWrites {
    */
   RecentWrites(int capacity) {
     this.ring = new long[2 * capacity];
-    this.buckets = new long[Math.max(MIN_BUCKETS, capacity / 2)];
+    this.buckets =
+        new long[capacity < MIN_USEFUL_CAPACITY ? 1 : Math.max(MIN_BUCKETS, capacity / 2)];
     this.partRounds = new long[Math.min(PARTS, capacity)];
     this.capacity = capacity;
     this.partShift = Integer.numberOfTrailingZeros(capacity / partRounds.length);

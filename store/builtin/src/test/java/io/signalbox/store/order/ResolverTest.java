@@ -36,6 +36,9 @@ class ResolverTest {
       Planner.first(List.of(new Member(0, new Address("a", 1), "", true, false)), 3, 1);
   private static final KeyHasher HASHER = new KeyHasher(1, LAYOUT);
 
+  /** Hashes that differ by this share a bucket of a small ring. */
+  private static final long SAME_BUCKET = RecentWrites.MIN_BUCKETS;
+
   @Test
   void aCrowdedTableFindsFalseConflictsButMissesNoTrueOne() {
     assertThat(countFalseConflicts(4)).isGreaterThan(1000);
@@ -118,11 +121,12 @@ class ResolverTest {
       int read = random.nextInt(300);
       long readRound = round - 1 - random.nextInt(200);
       // Fifty hashes share each bucket.
-      boolean conflicts = writes.mayHaveAfter(read / 6 * 4096L + read % 6, (byte) 1, readRound);
+      boolean conflicts =
+          writes.mayHaveAfter(read / 6 * SAME_BUCKET + read % 6, (byte) 1, readRound);
       assertThat(conflicts || lastWrites[read] <= readRound).isTrue();
       falseConflicts += conflicts && lastWrites[read] <= readRound ? 1 : 0;
       int written = random.nextInt(random.nextBoolean() ? 3 : 300);
-      writes.add(written / 6 * 4096L + written % 6, (byte) 1, round);
+      writes.add(written / 6 * SAME_BUCKET + written % 6, (byte) 1, round);
       lastWrites[written] = round;
     }
     assertThat(falseConflicts).isLessThan(200);
@@ -134,7 +138,7 @@ class ResolverTest {
     for (int round = 2; round < 10_000; round++) {
       writes.add(128L * (round % 30), (byte) 1, round);
     }
-    assertThat(writes.mayHaveAfter(1, (byte) 1, 1)).isFalse();
+    assertThat(writes.mayHaveAfter(SAME_BUCKET, (byte) 1, 1)).isFalse();
   }
 
   /** As for a slice's claim on slow disks, behind the probes of a second's ticks. */
@@ -150,7 +154,7 @@ class ResolverTest {
                 .longs(1000, 0, 1L << 36)
                 .filter(it -> writes.mayHaveAfter(it, (byte) 1, 1))
                 .count())
-        .isLessThan(100);
+        .isLessThan(10);
   }
 
   @ParameterizedTest
@@ -165,11 +169,11 @@ class ResolverTest {
         int read = random.nextInt(1 + random.nextInt(hashes));
         long readRound = round - 1 - random.nextInt(1 << random.nextInt(12));
         if (lastWrites[read] > readRound) {
-          assertThat(writes.mayHaveAfter(read % 3 * 4096L + read / 3, (byte) 1, readRound))
+          assertThat(writes.mayHaveAfter(read % 3 * SAME_BUCKET + read / 3, (byte) 1, readRound))
               .isTrue();
         }
         int written = random.nextInt(random.nextBoolean() ? 1 + hashes / 20 : hashes);
-        writes.add(written % 3 * 4096L + written / 3, (byte) 1, round);
+        writes.add(written % 3 * SAME_BUCKET + written / 3, (byte) 1, round);
         lastWrites[written] = round;
       }
     }
@@ -257,26 +261,14 @@ class ResolverTest {
     assertThat(tooOld).isBetween(1000, 30_000);
   }
 
-  private static long hashOf(Key key) {
-    return headerOf(Transaction.blind(List.of(new Mutation.Clear(key)))).footprint(0)
-        >>> TransactionHeaders.USE_BITS;
-  }
-
-  /** Its keys share 16 of a small ring's 4,096 buckets. */
   private static int countFalseConflicts(int buckets) {
-    List<Key> keys =
-        IntStream.iterate(0, it -> it + 1)
-            .mapToObj(ResolverTest::key)
-            .filter(it -> hashOf(it) % 4096 < 16)
-            .limit(200)
-            .toList();
     SplittableRandom random = new SplittableRandom(1);
     Resolver resolver = new Resolver(buckets, 0);
     Map<Key, Long> lastWrites = new HashMap<>();
     int falseConflicts = 0;
     for (long round = 100; round < 20_000; round++) {
-      Key read = keys.get(random.nextInt(200));
-      Key written = keys.get(random.nextInt(200));
+      Key read = key(random.nextInt(200));
+      Key written = key(random.nextInt(200));
       long readRound = round - 1 - random.nextInt(99);
       boolean committed =
           judge(resolver, read, written, readRound, round) == OrderedBundle.Verdict.COMMITTED;
