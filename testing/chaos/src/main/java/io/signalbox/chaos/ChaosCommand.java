@@ -34,7 +34,7 @@ import picocli.CommandLine.Option;
     exitCodeList = {
       "0:every promise was put to the test, and held",
       "1:a promise was broken, a node stopped by itself, or the run failed",
-      "3:nothing was broken, but some promise was never put to the test"
+      "3:nothing was broken, but some promise was never put to the test, or the history is unfinished"
     })
 public final class ChaosCommand implements Callable<Integer> {
   private static final int BROKEN = 1;
@@ -87,6 +87,10 @@ public final class ChaosCommand implements Callable<Integer> {
     BackupsAsReads backups = new BackupsAsReads(history.toAbsolutePath().getParent(), checker);
     read(history, backups);
     Verdict verdict = checker.verdict();
+    boolean isFinished = checker.hasFinalRead();
+    if (!isFinished) {
+      verdict.abstain();
+    }
     System.out.println("\n" + verdict.render() + "\n");
     if (options.withBackups || backups.count() > 0) {
       System.out.println("Backups checked as reads: " + backups.count());
@@ -95,11 +99,20 @@ public final class ChaosCommand implements Callable<Integer> {
       complaints.add("no backup was finished");
     }
     complaints.forEach(complaint -> System.out.println("FAILED: " + complaint));
+    if (!isFinished) {
+      System.out.println(
+          "NO VERDICT: the history ends before its final read of the tree, which tells what became"
+              + " of unanswered writes. Undecided, and perhaps false alarms: "
+              + verdict.undecided());
+    }
     if (!verdict.broken().isEmpty()) {
       System.out.println("BROKEN: " + verdict.broken());
     }
     if (!complaints.isEmpty() || !verdict.broken().isEmpty()) {
       return BROKEN;
+    }
+    if (!isFinished) {
+      return INCOMPLETE;
     }
     if (!verdict.unexercised().isEmpty()) {
       System.out.println("Nothing was broken, but never tested: " + verdict.unexercised());

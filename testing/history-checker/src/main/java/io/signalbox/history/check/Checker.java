@@ -1,6 +1,8 @@
 package io.signalbox.history.check;
 
 import io.signalbox.history.Entry;
+import io.signalbox.protocol.OpCode;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -34,6 +36,22 @@ public final class Checker implements Consumer<Entry> {
   /** Declares that every server is of 0.4 or later, and so answers pings in their turn. */
   public void expectPongsInOrder() {
     arePongsInOrder = true;
+  }
+
+  /**
+   * Whether the history ends as a workload's should: once all was calm, a new session only read,
+   * and then closed.
+   */
+  public boolean hasFinalRead() {
+    return transcript.sessions().stream().anyMatch(this::madeFinalRead);
+  }
+
+  private boolean madeFinalRead(Session session) {
+    List<Call> calls = session.connections.stream().flatMap(it -> it.calls.stream()).toList();
+    return session.connections.getFirst().opened.nanos() > transcript.calmNanos
+        && session.closeSentNanos != Session.NEVER
+        && calls.stream().noneMatch(it -> it.request.isWrite())
+        && calls.stream().anyMatch(it -> it.request.op() == OpCode.GET_CHILDREN2);
   }
 
   public Verdict verdict() {

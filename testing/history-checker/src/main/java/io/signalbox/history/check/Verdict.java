@@ -7,18 +7,33 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** What the checker found: for each promise, how often it was tested and how it was broken. */
 public final class Verdict {
   /** One defect often shows thousands of times, and its first few showings tell the most. */
   private static final int SHOWN_PER_PROMISE = 8;
 
+  /** These are judged by the clients' own frames, and not by what the tree must have been. */
+  private static final Set<Promise> NEED_NO_TREE = Set.of(Promise.LOCK_EXCLUSION, Promise.SERVICE);
+
   private final List<Violation> violations = new ArrayList<>();
   private final Map<Promise, Long> cases = new EnumMap<>(Promise.class);
   private final Map<String, Long> situations = new TreeMap<>();
 
+  private boolean abstains;
+
   Verdict() {}
+
+  /**
+   * For a history that lacks its {@linkplain Checker#hasFinalRead final read}. The places of its
+   * unanswered writes are guesses, so what rests on them is {@link #undecided}, and not broken.
+   */
+  public void abstain() {
+    abstains = true;
+  }
 
   /** Earliest first. */
   public List<Violation> violations() {
@@ -26,7 +41,19 @@ public final class Verdict {
   }
 
   public List<Promise> broken() {
-    return violations.stream().map(Violation::promise).distinct().sorted().toList();
+    return suspected().filter(it -> !isUndecided(it)).toList();
+  }
+
+  public List<Promise> undecided() {
+    return suspected().filter(this::isUndecided).toList();
+  }
+
+  private Stream<Promise> suspected() {
+    return violations.stream().map(Violation::promise).distinct().sorted();
+  }
+
+  private boolean isUndecided(Promise promise) {
+    return abstains && !NEED_NO_TREE.contains(promise);
   }
 
   /** The promises that the run never put to the test. They have not passed. */
@@ -50,8 +77,9 @@ public final class Verdict {
     List<Violation> sorted = violations();
     for (Promise promise : Promise.values()) {
       List<Violation> own = sorted.stream().filter(v -> v.promise() == promise).toList();
+      String word = isUndecided(promise) ? "undecided x" : "BROKEN x";
       String outcome =
-          !own.isEmpty() ? "BROKEN x" + own.size() : cases(promise) > 0 ? "held" : "not exercised";
+          !own.isEmpty() ? word + own.size() : cases(promise) > 0 ? "held" : "not exercised";
       table.append(line("%-16s %-14s %,10d %s", promise, outcome, cases(promise), promise.cases()));
       own.stream().limit(SHOWN_PER_PROMISE).forEach(v -> evidence.append('\n').append(v));
     }
