@@ -11,13 +11,16 @@ import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Release;
+import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.inspect.Inspector;
 import io.signalbox.server.inspect.MissingServers;
 import io.signalbox.server.inspect.Overview;
 import io.signalbox.server.inspect.PeerPort;
 import io.signalbox.server.inspect.ServerReport;
+import io.signalbox.server.inspect.Top;
 import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.report.Latencies;
+import io.signalbox.server.report.Load;
 import io.signalbox.server.report.LoadQuery;
 import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.ExpiryIndex;
@@ -57,6 +60,15 @@ class RosterTest {
   void nameTheServers() {
     IntStream.range(0, 3).forEach(number -> rig.server(number).admin().introduce(2181, "7"));
     rig.runFor(ofSeconds(2));
+  }
+
+  @Test
+  void theLoadOfAllServersSaysWhichAreMissing() {
+    assertThat(top().missing()).isEmpty();
+    rig.server(1).kill();
+    rig.runFor(ofSeconds(3));
+
+    assertThat(top().missing()).containsExactly("server-1:2181");
   }
 
   @Test
@@ -199,10 +211,16 @@ class RosterTest {
   }
 
   private Overview glance() {
-    return command(
-        it ->
-            new Inspector(it, rig.store.connect(it), operator(), () -> Instant.EPOCH, List.of())
-                .glance());
+    return command(it -> inspector(it).glance());
+  }
+
+  private Top top() {
+    LoadQuery query = new LoadQuery(LoadQuery.By.USER, Load.Measure.REQUESTS);
+    return command(it -> inspector(it).top(Credentials.NONE, query, 1));
+  }
+
+  private Inspector inspector(Loop loop) {
+    return new Inspector(loop, rig.store.connect(loop), operator(), () -> Instant.EPOCH, List.of());
   }
 
   private MissingServers.Forgotten forget(Predicate<String> isChosen) {

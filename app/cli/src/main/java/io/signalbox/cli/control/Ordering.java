@@ -8,6 +8,7 @@ import io.signalbox.server.control.Controls;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.function.Function;
 import picocli.CommandLine.Mixin;
@@ -15,6 +16,9 @@ import picocli.CommandLine.Option;
 
 /** The options that all orders to a cluster share, and the way to give one and print its result. */
 final class Ordering {
+  /** Outlasts an election. An order that has begun waits longer, to learn its outcome. */
+  private static final Duration FIRST_ANSWER = Duration.ofSeconds(5);
+
   @Mixin private ClusterOptions cluster;
 
   @Option(names = "--json", description = "Print the result as JSON.")
@@ -26,6 +30,7 @@ final class Ordering {
 
   <T> T give(Function<Controls, T> order) {
     try (Target target = new Target(configuration())) {
+      target.blocking().requireAnswer(FIRST_ANSWER);
       return order.apply(
           new Controls(target.blocking(), operator(), InstantSource.system(), new SecureRandom()));
     }

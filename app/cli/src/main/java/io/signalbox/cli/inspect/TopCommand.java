@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
     exitCodeList = {
       "0:the answer is whole",
       "1:there is no answer",
-      "3:some server did not answer, so its load is left out"
+      "3:some server is missing, or did not answer so that its load is left out"
     })
 public final class TopCommand implements Callable<Integer> {
   private static final String CLEAR_SCREEN = "\033[H\033[2J";
@@ -80,6 +80,11 @@ public final class TopCommand implements Callable<Integer> {
                 Math.max(
                     status,
                     asking.show(top, (isLive ? CLEAR_SCREEN : "") + text(top), top.unanswered()));
+            if (!top.missing().isEmpty()) {
+              System.err.println(
+                  "signalbox: servers are missing: " + String.join(", ", top.missing()));
+              status = Asking.INCOMPLETE;
+            }
           }
           return status;
         });

@@ -93,12 +93,19 @@ public final class Inspector {
   /** Has every server count its load for a second. */
   public CompletableFuture<Top> top(Credentials viewer, LoadQuery query, int limit) {
     return lookups
-        .read(Servers::in)
-        .thenCompose(members -> servers.askForLoad(members, query))
+        .read(RollCall.Listed::in)
+        .thenCompose(listed -> top(viewer, query, limit, listed));
+  }
+
+  private CompletableFuture<Top> top(
+      Credentials viewer, LoadQuery query, int limit, RollCall.Listed listed) {
+    List<String> missing = listed.roster().missingFrom(listed.members());
+    return servers
+        .askForLoad(listed.members(), query)
         .thenCompose(
             replies ->
                 busiest(viewer, query, limit, replies)
-                    .thenApply(rows -> Top.of(query, replies, rows)));
+                    .thenApply(rows -> Top.of(query, replies, missing, rows)));
   }
 
   private CompletableFuture<List<Top.Row>> busiest(

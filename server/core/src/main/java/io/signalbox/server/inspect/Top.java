@@ -17,8 +17,11 @@ import java.util.stream.Stream;
  *
  * @param total of all clients, listed or not
  * @param unanswered the servers whose load is left out, by their addresses for other servers
+ * @param missing those that should be there and do not reach the store, by their addresses for
+ *     clients
  */
-public record Top(LoadQuery.By by, Row total, List<Row> rows, List<String> unanswered) {
+public record Top(
+    LoadQuery.By by, Row total, List<Row> rows, List<String> unanswered, List<String> missing) {
   /** Stands for all of a node's children that the viewer may not read. No node has this name. */
   private static final String HIDDEN = "\0";
 
@@ -59,9 +62,9 @@ public record Top(LoadQuery.By by, Row total, List<Row> rows, List<String> unans
     }
   }
 
-  static Top of(LoadQuery query, Servers.Replies replies, List<Row> rows) {
+  static Top of(LoadQuery query, Servers.Replies replies, List<String> missing, List<Row> rows) {
     Load total = Load.sum(answers(replies).map(LoadQuery.Answer::total).toList());
-    return new Top(query.by(), Row.of("", total), rows, replies.unanswered());
+    return new Top(query.by(), Row.of("", total), rows, replies.unanswered(), missing);
   }
 
   /** Adds up what the servers say of sessions, addresses or users. */

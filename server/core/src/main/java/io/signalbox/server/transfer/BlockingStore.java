@@ -51,6 +51,13 @@ public final class BlockingStore {
     var _ = this.<Boolean>call((access, done) -> access.later(time, () -> done.accept(true)));
   }
 
+  /** As {@link TransferAccess#requireAnswer}. */
+  public void requireAnswer(Duration patience) {
+    var _ =
+        this.<Boolean>call(
+            (access, done) -> access.requireAnswer(patience, () -> done.accept(true)));
+  }
+
   /** Looks at a fresh version. */
   public <T> T look(Function<ReadView, T> look) {
     return call((access, done) -> access.refresh(() -> access.look(look, done)));

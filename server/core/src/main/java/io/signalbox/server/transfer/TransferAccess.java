@@ -65,6 +65,13 @@ final class TransferAccess {
     new Attempts().refresh(then);
   }
 
+  /** Fails after so long, unless the store has given any answer. */
+  void requireAnswer(Duration patience, Runnable then) {
+    Attempts attempts = new Attempts();
+    attempts.patience = patience;
+    attempts.refresh(then);
+  }
+
   void skipPast(long zxid, Runnable then) {
     new Attempts().skipPast(zxid, then);
   }
@@ -125,6 +132,8 @@ final class TransferAccess {
   /** The attempts at one thing. */
   private final class Attempts {
     private final long startNanos = loop.nowNanos();
+    private Duration patience = PATIENCE;
+    private boolean wasFull;
 
     void refresh(Runnable then) {
       fresh(
@@ -203,16 +212,21 @@ final class TransferAccess {
                 if (result instanceof Outcome.Committed) {
                   done.run();
                 } else {
+                  wasFull = result == Outcome.Aborted.FULL;
                   retry(failed);
                 }
               }));
     }
 
     private void retry(Runnable attempt) {
-      if (loop.nowNanos() - startNanos > PATIENCE.toNanos()) {
+      if (loop.nowNanos() - startNanos > patience.toNanos()) {
         throw new TransferFailure(
-            "the store has not served for %d s: check that it runs, that it is not full, and that --config or --dir names it"
-                .formatted(PATIENCE.toSeconds()));
+            "the store has not served for %d s: %s"
+                .formatted(
+                    patience.toSeconds(),
+                    wasFull
+                        ? "it is full"
+                        : "check that it runs, and that --config or --dir names it"));
       }
       attempt.run();
     }
