@@ -393,6 +393,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [Where a list of watches ends](where-a-list-of-watches-ends.md), by what the stock clients send and not by time
 - [What the socket shows of events that have arrived](events-that-have-arrived.md), so that a planned move repeats none
 - [A close needs the client's word](a-close-needs-the-clients-word.md), and where no client can give it
+- [A close needs a prompt return](a-close-needs-a-prompt-return.md), or a proxy may have made it
 - [One horizon for the events that are kept](one-horizon-for-events.md), in place of three forms and two budgets
 - [Polling the log while watches are redirected](polling-while-redirecting.md), so that 10,000 of them hold up no reply
 - [A refused watch had an old zxid](bug-a-refused-watch-had-an-old-zxid.md)
@@ -402,6 +403,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 **Sessions and time**
 - [An early answer to a resumption](an-early-answer-to-a-resumption.md), while its commit is under way
 - [Settled by the reconnect](settled-by-the-reconnect.md): why only a third attempt is answered early
+- [A resumption in two syncs](a-resumption-in-two-syncs.md), so that a client too busy to ping can write
 - [A lease ends in versions too](a-lease-in-versions.md), which shows a store that was set back
 - [Long TTLs by monotonic time](long-ttls-by-monotonic-time.md)
 - [Deadlines hold within a capacity](deadlines-within-a-capacity.md)
@@ -415,6 +417,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [A rehearsal must say that it is one](rehearsals-say-so.md)
 - [Restoring above what was lost](restoring-above-what-was-lost.md): the jump in zxids and in counters
 - [Quotas are counted before a store opens](quotas-before-the-opening.md), by whoever loads it
+- [No client before the rules](no-client-before-the-rules.md), and three commands that said the wrong thing
 - [One ceiling for all restores](one-ceiling-for-all-restores.md): why no order of restores takes a zxid back
 - [A stream of changes](a-stream-of-changes.md): what it costs on and off, its backlog, and an archive's files
 - [A standby](a-standby.md): why two clusters never serve or grant one lock, and what one standby can carry

@@ -2,6 +2,8 @@
 
 2027-01-08 · current
 
+The last option below was added later: see [A close needs a prompt return](a-close-needs-a-prompt-return.md).
+
 **The problem.** A drain takes [a close in order](events-that-have-arrived.md) to show that every event has arrived. A proxy can drop frames and then close so, and [a recorder that did](fault-check-of-the-fourth-round.md) cost two clients 49 events. Version 0.3 would have repeated them.
 
 ## What a client can show

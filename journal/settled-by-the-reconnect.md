@@ -2,6 +2,8 @@
 
 2027-01-08 · current
 
+A first attempt now takes [two syncs](a-resumption-in-two-syncs.md), so fewer clients need the third.
+
 **The problem.** [The early answer to a resumption](an-early-answer-to-a-resumption.md) left before the commit that fences the old connection. So a write that had ended in `CONNECTIONLOSS` could land after its client was back, and after another session had looked for it in vain.
 Version 0.3 had settled it by then. `RandomPipelineTest` found this, and the test and the promise were both changed to fit. Both are as in 0.3 again.
 

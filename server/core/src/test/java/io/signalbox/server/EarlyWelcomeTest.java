@@ -139,6 +139,42 @@ class EarlyWelcomeTest {
     moving.must(get("/lock", false));
   }
 
+  /** With twenty addresses it gives each attempt 500 ms, and it is too busy ever to ping. */
+  @ParameterizedTest
+  @IntRangeSource(from = 0, to = 1000, step = 70)
+  void aBusyClientIsBackAndWritesAtItsFirstAttemptIfThatOutlastsTwoSyncs(int awayMillis) {
+    rig.store.setSyncTime(ofMillis(200));
+    rig.store.letFreshVersionsAwaitSyncs();
+    Client busy = lockHolder(10_000);
+    busy.pinging = false;
+    busy.must(set("/lock", "first"));
+    ModelStore.Hold late = holdAWrite(busy);
+    rig.server(1).kill();
+    rig.runFor(ofMillis(awayMillis));
+
+    busy.beginToConnect(0);
+
+    assertThat(rig.simulation.runUntil(busy::wasAnswered, ofMillis(500))).isTrue();
+    late.release();
+    busy.must(create("/a", PERSISTENT));
+    assertThat(busy.call(get("/lock", false)).text()).isEqualTo("first");
+  }
+
+  /** The version that its next server knows shows neither the session nor its last move. */
+  @ParameterizedTest
+  @IntRangeSource(from = 0, to = 400, step = 50)
+  void noSessionIsRefusedAtAnOldVersion(int phaseMillis) {
+    rig.store.setSyncTime(ofMillis(200));
+    rig.runFor(ofMillis(4000 + phaseMillis));
+    Client moving = rig.connect(1);
+    for (int move = 0; move < 6; move++) {
+      moving.must(get("/", false));
+      assertThat(moving.connect(move % 3)).isTrue();
+    }
+    moving.must(create("/a", PERSISTENT), Client.close());
+    assertThat(moving.sameSession(moving.lastZxid).connect(0)).isFalse();
+  }
+
   private boolean tryToResume(Client moving) {
     moving.beginToConnect(0);
     rig.runFor(ofMillis(100));

@@ -16,6 +16,8 @@ import io.signalbox.fakes.ModelStore;
 import io.signalbox.server.control.Controls;
 import io.signalbox.server.tenants.Rules;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator takes a session or a lock away, or keeps a client out. */
 class EvictionTest extends WithOperator {
@@ -232,6 +235,46 @@ class EvictionTest extends WithOperator {
     assertThat(again.isConnected()).isFalse();
     assertThat(waiter.events()).hasSize(1);
     assertThat(waiter.call(get("/route", false)).text()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBanHoldsFromTheFirstMomentOfAServerOrOfARestoredStore(boolean isRestored) {
+    controls.ban(address("10.9.0.0/16"), Duration.ofHours(1));
+    controls.ban(user("ann"), Duration.ofHours(1));
+    if (isRestored) {
+      Copy copy = new Copy(rig).finish();
+      start(2);
+      assertThat(copy.load(rig)).isCompleted();
+    }
+    int server = isRestored ? 0 : rig.startServer();
+
+    List<Client> banned = new ArrayList<>();
+    for (int millis = 0; millis < 500; millis += 5) {
+      banned.add(clientAt("10.9.0.1"));
+      banned.getLast().beginToConnect(server);
+      Client ann = clientAt("10.1.0." + millis / 5);
+      ann.beginToConnect(server);
+      ann.send(auth("digest", "ann:y"));
+      ann.send(set("/route", "banned"));
+      rig.runFor(ofMillis(5));
+    }
+
+    assertThat(banned).noneMatch(Client::wasAnswered);
+    assertThat(rig.connect(server).call(get("/route", false)).text()).isEmpty();
+  }
+
+  @Test
+  void aStoreThatIsDownIsSoonReportedAndNotCalledFull() {
+    var store = ChangeStreamTest.blockingStore(rig, rig.clientLoop);
+    store.requireAnswer(ofSeconds(5));
+    rig.store.setOutage(true);
+    Duration since = rig.now();
+
+    assertThatThrownBy(() -> store.requireAnswer(ofSeconds(5)))
+        .hasMessageContaining("check that it runs")
+        .hasMessageNotContaining("full");
+    assertThat(rig.now().minus(since)).isLessThan(ofSeconds(8));
   }
 
   @Test

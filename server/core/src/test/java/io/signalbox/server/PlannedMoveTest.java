@@ -124,6 +124,65 @@ class PlannedMoveTest extends MovingWatcher {
     assertThat(behind.events()).containsExactly("DATA_CHANGED /a", "CREATED /a/x");
   }
 
+  /**
+   * The proxy's link to it has died, so it leaves only when it has heard nothing for 2T/3. Or that
+   * link has stalled for a while, and is then reset.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "100,6567,false",
+    "3000,3667,true",
+    "4500,2167,false",
+    "6500,167,true",
+    "100,3100,false"
+  })
+  void aClientThatNeverSawTheCloseGetsWhatItsProxyHeld(
+      int beforeMillis, int afterMillis, boolean likeGo) {
+    watcher.must(addWatch("/a", true));
+    watcher.pinging = false;
+    Client behind = watcher.sameSession(watcher.lastZxid);
+    behind.likeGo = likeGo;
+    writer.must(set("/a", "v"));
+    rig.runFor(ofMillis(beforeMillis));
+    var _ = drain(1);
+    rig.await(() -> !watcher.isConnected());
+    rig.runFor(ofMillis(afterMillis));
+
+    behind.connect(0);
+    behind.cut();
+    behind.connect(2);
+    behind.must(behind.setPersistentWatches(NONE, List.of("/a")), exists("/", false));
+
+    assertThat(behind.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void aClientThatStayedLongAfterItsLastEventMayWaitForAServer() {
+    hearOfAChange();
+    rig.runFor(ofSeconds(10));
+    rig.await(drain(1)::isDone);
+    rig.runFor(ofSeconds(5));
+
+    listenAt(2);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  /** The Java client pauses for up to two seconds, however long ago it pinged. */
+  @ParameterizedTest
+  @CsvSource({"0", "1000", "2000", "3000"})
+  void aClientThatPausesBeforeItDialsIsNotTooLate(int idleMillis) {
+    hearOfAChange();
+    rig.runFor(ofMillis(idleMillis));
+    var _ = drain(1);
+    rig.await(() -> !watcher.isConnected());
+    rig.runFor(ofSeconds(2));
+
+    listenAt(2);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
   @Test
   void aStoreThatIsTooSlowForThatOnlyRepeatsEventsAndHoldsUpNoDrain() {
     hearOfAChange();

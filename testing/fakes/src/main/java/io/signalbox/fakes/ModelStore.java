@@ -78,6 +78,7 @@ public final class ModelStore {
   private Predicate<Key> unreadable = _ -> false;
   private Predicate<Key> unwritable = _ -> false;
   private long syncNanos;
+  private boolean freshAwaitsSync;
   private long versionsAheadOfTime;
   private boolean outage;
   private boolean full;
@@ -122,6 +123,11 @@ public final class ModelStore {
   /** Syncs follow each other and take this long, so a commit takes between one and two of them. */
   public void setSyncTime(Duration time) {
     syncNanos = time.toNanos();
+  }
+
+  /** From now on a fresh version waits for the sync under way, as the built-in store's does. */
+  public void letFreshVersionsAwaitSyncs() {
+    freshAwaitsSync = true;
   }
 
   /** A full store takes only essential transactions. */
@@ -359,7 +365,15 @@ public final class ModelStore {
 
     @Override
     public void freshVersion(Consumer<OptionalLong> done) {
-      ask(OptionalLong.empty(), done, () -> OptionalLong.of(giveFreshVersion()));
+      whenFresh(() -> ask(OptionalLong.empty(), done, () -> OptionalLong.of(giveFreshVersion())));
+    }
+
+    private void whenFresh(Runnable call) {
+      if (freshAwaitsSync && syncNanos > 0) {
+        loop.schedule(Duration.ofNanos(syncNanos - simulation.nowNanos() % syncNanos), call);
+      } else {
+        call.run();
+      }
     }
 
     @Override
@@ -383,7 +397,7 @@ public final class ModelStore {
 
     @Override
     public void readFresh(List<Query> queries, Consumer<ReadResult> done) {
-      read(queries, done, ModelStore.this::giveFreshVersion);
+      whenFresh(() -> read(queries, done, ModelStore.this::giveFreshVersion));
     }
 
     @Override

@@ -58,13 +58,24 @@ public final class UnconfirmedEvents {
       long mustHaveSeen,
       long shedThrough,
       LogPosition arrivedThrough,
-      long repliedZxid) {
+      long repliedZxid,
+      Close close) {
     /** A client that lacks that reply did not close, but a proxy did which had dropped frames. */
     public LogPosition arrivedAt(long clientsZxid) {
       return clientsZxid > 0 && clientsZxid >= repliedZxid
           ? arrivedThrough
           : new LogPosition.EndOf(0);
     }
+  }
+
+  /**
+   * A close in order, which a proxy may have made for a client that it could no longer reach.
+   *
+   * @param version one that the store had given out by then
+   * @param returnNanos it was the client's own if that is back within so long
+   */
+  public record Close(long version, long returnNanos) {
+    public static final Close OWN = new Close(0, Long.MAX_VALUE);
   }
 
   private final Versionstamps versionstamps;
@@ -174,9 +185,10 @@ public final class UnconfirmedEvents {
   }
 
   public void noteArrived(
-      long session, LogPosition last, long repliedZxid, TransactionBuilder into) {
-    ByteBuffer place = ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES);
+      long session, LogPosition last, long repliedZxid, Close close, TransactionBuilder into) {
+    ByteBuffer place = ByteBuffer.allocate(4 * Long.BYTES + Integer.BYTES);
     place.putLong(last.zxid()).putInt(last.ordinal()).putLong(repliedZxid);
+    place.putLong(close.version).putLong(close.returnNanos);
     into.add(versionstamps.set(Keyspace.log(session).append(MARK, ARRIVED), 0, place.array()));
   }
 
@@ -192,6 +204,7 @@ public final class UnconfirmedEvents {
     long shedThrough = 0;
     LogPosition arrivedThrough = new LogPosition.EndOf(0);
     long repliedZxid = 0;
+    Close close = Close.OWN;
     for (Row row : rows) {
       ByteBuffer value = ByteBuffer.wrap(row.value());
       long zxid = versionstamps.get(value);
@@ -205,12 +218,13 @@ public final class UnconfirmedEvents {
         case ARRIVED -> {
           arrivedThrough = new LogPosition.At(value.getLong(), value.getInt());
           repliedZxid = value.getLong();
+          close = new Close(value.getLong(), value.getLong());
         }
         default -> mustHaveSeen = Math.max(mustHaveSeen, zxid);
       }
     }
     return new Marks(
-        sentThrough, newestAfter, mustHaveSeen, shedThrough, arrivedThrough, repliedZxid);
+        sentThrough, newestAfter, mustHaveSeen, shedThrough, arrivedThrough, repliedZxid, close);
   }
 
   public void noteTally(long session, Tally tally, TransactionBuilder into) {

@@ -5,6 +5,9 @@ import io.signalbox.runtime.Link;
 import io.signalbox.server.flow.Lane;
 import io.signalbox.server.limits.ServerLimits;
 import io.signalbox.server.schema.ClusterView;
+import io.signalbox.server.schema.ImportLock;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.RuleTable;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.tenants.RuleKeeper;
 import io.signalbox.server.tenants.Seats;
@@ -29,6 +32,20 @@ public final class Admission {
 
   /** How often a handshake for a session that has been given up looks whether it has expired. */
   private static final Duration EXPIRY_POLL = Duration.ofMillis(500);
+
+  /** While every commit takes longer than this, a fresh version is dear too. */
+  private static final Duration SLOW_COMMIT = Duration.ofMillis(100);
+
+  private record Seen(long version, long lastOrder, ImportLock.State importLock) {
+    static Seen in(ReadView view) {
+      // A client may come before the server has checked the format, or read the rules.
+      StoredFormat.check(view);
+      return new Seen(
+          view.version(),
+          view.get(RuleTable.lastOrder()),
+          view.get(view.tables().importLock().state()));
+    }
+  }
 
   private final StoreContext context;
   private final ConnectionRegistry registry;
@@ -121,28 +138,83 @@ public final class Admission {
     long readNanos = context.loop().nowNanos();
     long arrivedNanos = connection.heardNanos();
     long knownVersion = pauseDetector.versionAt(arrivedNanos);
+    var arrival = new SessionAttach.Arrival(arrivedNanos, readNanos, knownVersion);
+    long newest = Math.max(knownVersion, context.tail().watermark());
+    if (handshake.sessionId() != 0
+        && handshake.lastZxidSeen() > 0
+        && handshake.lastZxidSeen() <= newest
+        && pauseDetector.leastCommitNanosSince(readNanos) > SLOW_COMMIT.toNanos()
+        && pauseDetector.ofHandshake(arrivedNanos) == PauseDetector.Verdict.FRESH) {
+      attachAtKnownVersion(connection, handshake, arrival, newest);
+    } else {
+      attachAfresh(connection, handshake, arrival);
+    }
+  }
+
+  /**
+   * On slow disks a fresh version costs a third of a resumption's time. One that is plainly in
+   * order needs none, since its commit checks what it rests on
+   * (journal/a-resumption-in-two-syncs.md).
+   */
+  private void attachAtKnownVersion(
+      Connection connection, Handshake handshake, SessionAttach.Arrival arrival, long version) {
+    context
+        .readRunner()
+        .forHandshakes()
+        .read(
+            version,
+            () -> connection.isOpen() || isSignOfLife(handshake, arrival.readNanos()),
+            view -> {
+              long lastOrder = Seen.in(view).lastOrder;
+              var state = view.get(view.tables().sessions().state(handshake.sessionId()));
+              return enforcer.isInForce(lastOrder)
+                  && state.live()
+                  && !SessionAttach.isSuspect(
+                      state, handshake.lastZxidSeen(), handshake.password());
+            },
+            isPlain -> {
+              if (!isPlain) {
+                attachAfresh(connection, handshake, arrival);
+              } else if (enforcer.turnsAway(connection)) {
+                connection.close();
+              } else {
+                context.tail().learn(version);
+                attach(connection, handshake, arrival, version, false);
+              }
+            });
+  }
+
+  private void attachAfresh(
+      Connection connection, Handshake handshake, SessionAttach.Arrival came) {
+    BooleanSupplier wanted = () -> connection.isOpen() || isSignOfLife(handshake, came.readNanos());
     context
         .readRunner()
         .forHandshakes()
         .read(
             ReadRunner.FRESH,
-            () -> connection.isOpen() || isSignOfLife(handshake, readNanos),
-            view -> {
-              // A client may come before the server's own check has ended.
-              StoredFormat.check(view);
-              return view.version();
-            },
+            wanted,
+            Seen::in,
             fresh -> {
-              if (handshake.lastZxidSeen() > fresh) {
-                // It has seen another store's future. Only "expired" could be said, and is unknown.
-                connection.close();
-              } else {
-                boolean prompt = context.loop().nowNanos() - arrivedNanos < PROMPT.toNanos();
-                var arrival =
-                    new SessionAttach.Arrival(
-                        arrivedNanos, readNanos, prompt ? fresh : knownVersion);
-                attach(connection, handshake, arrival, fresh);
-              }
+              boolean prompt = context.loop().nowNanos() - came.nanos() < PROMPT.toNanos();
+              var arrival =
+                  prompt
+                      ? new SessionAttach.Arrival(came.nanos(), came.readNanos(), fresh.version)
+                      : came;
+              // It has seen another store's future. Only "expired" could be said, and is unknown.
+              boolean isAhead = handshake.lastZxidSeen() > fresh.version;
+              // A load's rules come with its last commit, which the attach alone might see.
+              boolean isLocked =
+                  !fresh.importLock.admitsClients(context.settings().migration().awaitImport());
+              enforcer.whenInForce(
+                  fresh.lastOrder,
+                  wanted,
+                  () -> {
+                    if (isAhead || isLocked || enforcer.turnsAway(connection)) {
+                      connection.close();
+                    } else {
+                      attach(connection, handshake, arrival, fresh.version, true);
+                    }
+                  });
             });
   }
 
@@ -155,12 +227,13 @@ public final class Admission {
       Connection connection,
       Handshake handshake,
       SessionAttach.Arrival arrival,
-      long freshVersion) {
+      long minVersion,
+      boolean isFresh) {
     boolean isNew = handshake.sessionId() == 0;
     if (!isNew
         && connection.isOpen()
         && pauseDetector.ofHandshake(arrival.nanos()) == PauseDetector.Verdict.UNKNOWN) {
-      pauseDetector.afterContact(() -> attach(connection, handshake, arrival, freshVersion));
+      pauseDetector.afterContact(() -> attach(connection, handshake, arrival, minVersion, isFresh));
       return;
     }
     long id = isNew ? random.nextLong(1, Long.MAX_VALUE) : handshake.sessionId();
@@ -208,6 +281,11 @@ public final class Admission {
           }
 
           @Override
+          public void needsFreshVersion() {
+            attachAfresh(connection, handshake, arrival);
+          }
+
+          @Override
           public void lockedOut() {
             early.turnAway();
           }
@@ -224,7 +302,7 @@ public final class Admission {
                     EXPIRY_POLL,
                     () -> {
                       if (connection.isOpen()) {
-                        attach(connection, handshake, arrival, freshVersion);
+                        attach(connection, handshake, arrival, minVersion, isFresh);
                       }
                     });
           }
@@ -245,7 +323,7 @@ public final class Admission {
             isNew ? Lane.NEW_SESSION : Lane.RESUMPTION,
             claim.host(),
             new SessionAttach(
-                context, pauseDetector, claim, freshVersion, connection::isOpen, listener));
+                context, pauseDetector, claim, minVersion, isFresh, connection::isOpen, listener));
   }
 
   private byte[] newPassword() {

@@ -13,9 +13,12 @@ import io.signalbox.server.tenants.RuleKeeper;
 import io.signalbox.server.tenants.Seats;
 import io.signalbox.server.tenants.Subject;
 import io.signalbox.server.txn.StoreContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -30,6 +33,8 @@ final class Enforcer {
     NEW_RULES
   }
 
+  private record Waiter(long order, BooleanSupplier wanted, Runnable task) {}
+
   private final StoreContext context;
   private final Seats seats;
   private final RandomGenerator random;
@@ -37,6 +42,7 @@ final class Enforcer {
   private RuleKeeper.InForce rules = RuleKeeper.InForce.NONE;
   private Map<ActiveLimit, Taps> taps = Map.of();
   private final Tariff tariff = new Tariff();
+  private Deque<Waiter> waiters = new ArrayDeque<>();
 
   Enforcer(StoreContext context, Seats seats, RandomGenerator random) {
     this.context = context;
@@ -70,6 +76,25 @@ final class Enforcer {
         connection.flush();
       }
     }
+    Deque<Waiter> woken = waiters;
+    waiters = new ArrayDeque<>();
+    woken.forEach(it -> whenInForce(it.order, it.wanted, it.task));
+  }
+
+  /** Runs the task, perhaps inside this call, once the rules reflect the order of this number. */
+  void whenInForce(long order, BooleanSupplier wanted, Runnable task) {
+    if (isInForce(order)) {
+      task.run();
+    } else {
+      while (waiters.peek() instanceof Waiter oldest && !oldest.wanted.getAsBoolean()) {
+        waiters.remove();
+      }
+      waiters.add(new Waiter(order, wanted, task));
+    }
+  }
+
+  boolean isInForce(long order) {
+    return order <= rules.lastOrder();
   }
 
   void reportUse() {

@@ -8,8 +8,10 @@ import io.signalbox.protocol.Request;
 import io.signalbox.server.expiry.SessionTermination;
 import io.signalbox.server.schema.BatchId;
 import io.signalbox.server.schema.ChangeFeeds;
+import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Sessions;
+import io.signalbox.server.schema.UnconfirmedEvents.Close;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
@@ -412,15 +414,11 @@ final class Session extends StepQueue {
     }
   }
 
-  /**
-   * The connection has closed. A client that had fallen silent may have done that without reading
-   * what its machine had taken.
-   */
+  /** The connection has closed. */
   void stopListening() {
-    if (context.loop().nowNanos() - connection.heardNanos() < 2 * lease.timeoutNanos() / 3) {
-      connection
-          .arrivedThrough()
-          .ifPresent(last -> watcher.noteArrived(last, connection.registry::holdDrain));
+    if (connection.arrivedThrough().orElse(null) instanceof LogPosition last
+        && connection.liveness().judgeClose().orElse(null) instanceof Close close) {
+      watcher.noteArrived(last, close, connection.registry::holdDrain);
     }
     watcher.close();
   }

@@ -84,6 +84,9 @@ final class SessionAttach implements UnitOfWork {
     /** The session has ended, or never was, or has another password. This is never a guess. */
     void refused();
 
+    /** The version was an old one, and did not plainly give it the session. */
+    void needsFreshVersion();
+
     /** Not now: the store is being loaded, or the handshake may be an abandoned one. */
     void lockedOut();
 
@@ -100,7 +103,8 @@ final class SessionAttach implements UnitOfWork {
   private final StoreContext context;
   private final PauseDetector pauseDetector;
   private final Claim claim;
-  private final long freshVersion;
+  private final long minVersion;
+  private final boolean isFresh;
   private final BooleanSupplier wanted;
   private final Listener listener;
 
@@ -120,17 +124,23 @@ final class SessionAttach implements UnitOfWork {
   /** Null unless the last run gave the session to the connection. */
   private @Nullable Grant grant;
 
+  /**
+   * @param isFresh whether the version is from after the handshake. If not, only what a commit
+   *     confirms is acted on
+   */
   SessionAttach(
       StoreContext context,
       PauseDetector pauseDetector,
       Claim claim,
-      long freshVersion,
+      long minVersion,
+      boolean isFresh,
       BooleanSupplier wanted,
       Listener listener) {
     this.context = context;
     this.pauseDetector = pauseDetector;
     this.claim = claim;
-    this.freshVersion = freshVersion;
+    this.minVersion = minVersion;
+    this.isFresh = isFresh;
     this.wanted = wanted;
     this.listener = listener;
   }
@@ -138,7 +148,7 @@ final class SessionAttach implements UnitOfWork {
   /** A refusal commits nothing, so nothing checks it: it must rest on a fresh version. */
   @Override
   public long minVersion() {
-    return freshVersion;
+    return minVersion;
   }
 
   @Override
@@ -168,8 +178,9 @@ final class SessionAttach implements UnitOfWork {
     long epoch = Math.max(state.epoch() + 1, txn.view().version());
     locked =
         !importLock.admitsClients(migration.awaitImport())
-            || (resumes && (mayBeAbandoned(state) || wasToldOf(epoch, state)));
-    boolean mayBeEarly = resumes && isSettled(state, heartbeat);
+            || (resumes && (mayBeAbandoned(state) || wasToldOf(epoch, state)))
+            || (!isFresh && resumes && isSuspect(state) && !ownEpochs.contains(state.epoch()));
+    boolean mayBeEarly = isFresh && resumes && isSettled(state, heartbeat);
     assuredNanos = () -> mayBeEarly ? assuredNanos(state, heartbeat.getFirst()) : 0;
     isGivenUp = state.live() && !state.canBeResumed();
     grant = null;
@@ -207,7 +218,7 @@ final class SessionAttach implements UnitOfWork {
     ExpiryIndex expiry = txn.tables().expiry();
     // A new session may be live by an earlier attempt, but nobody has been served on that.
     boolean hasOwnRow = !claim.isNew;
-    long received = claim.isNew ? freshVersion : claim.lastZxidSeen;
+    long received = claim.isNew ? minVersion : claim.lastZxidSeen;
     long replacedVersionstamp = HeartbeatDate.REPLACED_NONE;
     for (Heartbeat last : txn.view().get(expiry.heartbeat(claim.session))) {
       received = Math.max(received, last.received());
@@ -296,7 +307,7 @@ final class SessionAttach implements UnitOfWork {
   private boolean mayBeAbandoned(SessionState state) {
     boolean overtaken =
         state.epoch() > claim.arrival.version
-            && knowsNothingOf(state.epoch())
+            && knowsNothingOf(state.epoch(), claim.lastZxidSeen)
             && !ownEpochs.contains(state.epoch());
     // Its client may have pinged, which opens the write gate, and have moved on since.
     boolean hasMovedSinceWelcome = welcomedOverEpoch.orElse(state.epoch()) != state.epoch();
@@ -335,12 +346,16 @@ final class SessionAttach implements UnitOfWork {
   }
 
   private boolean isSuspect(SessionState state) {
-    return knowsNothingOf(state.epoch()) && !Passwords.isNewest(state, claim.password);
+    return isSuspect(state, claim.lastZxidSeen, claim.password);
+  }
+
+  static boolean isSuspect(SessionState state, long lastZxidSeen, byte[] password) {
+    return knowsNothingOf(state.epoch(), lastZxidSeen) && !Passwords.isNewest(state, password);
   }
 
   /** Whether the client had had no reply from the connection, if any, that got this epoch. */
-  private boolean knowsNothingOf(long connectionEpoch) {
-    return connectionEpoch > 0 && claim.lastZxidSeen <= connectionEpoch;
+  private static boolean knowsNothingOf(long connectionEpoch, long lastZxidSeen) {
+    return connectionEpoch > 0 && lastZxidSeen <= connectionEpoch;
   }
 
   /** A session that can go back to ZooKeeper must keep the one password that is accepted there. */
@@ -387,6 +402,8 @@ final class SessionAttach implements UnitOfWork {
     }
     if (grant != null) {
       listener.attached(grant, version);
+    } else if (!isFresh) {
+      listener.needsFreshVersion();
     } else if (locked) {
       listener.lockedOut();
     } else if (isGivenUp) {

@@ -28,9 +28,13 @@ import org.slf4j.LoggerFactory;
 public final class RuleKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(RuleKeeper.class);
 
-  /** Nothing in it changes, so any loop may have it. A limit that stays is the same object. */
-  public record InForce(List<ActiveLimit> limits, List<Subject> banned) {
-    public static final InForce NONE = new InForce(List.of(), List.of());
+  /**
+   * Nothing in it changes, so any loop may have it. A limit that stays is the same object.
+   *
+   * @param lastOrder the number of the last order that it reflects
+   */
+  public record InForce(List<ActiveLimit> limits, List<Subject> banned, long lastOrder) {
+    public static final InForce NONE = new InForce(List.of(), List.of(), 0);
 
     /** The subjects of the limits and bans that only one of the two has. */
     public List<Subject> differencesFrom(InForce other) {
@@ -141,7 +145,10 @@ public final class RuleKeeper {
 
   private void enforce(List<ActiveLimit> limits) {
     var now =
-        new InForce(limits, rules.bansAt(wallClock.millis()).stream().map(Rule::subject).toList());
+        new InForce(
+            limits,
+            rules.bansAt(wallClock.millis()).stream().map(Rule::subject).toList(),
+            lastOrder);
     if (!now.equals(inForce)) {
       inForce = now;
       listener.accept(now);

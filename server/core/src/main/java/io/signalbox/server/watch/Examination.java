@@ -51,6 +51,7 @@ final class Examination {
       boolean hasLostTrack) {}
 
   private final StoreContext context;
+  private final Watcher watcher;
   private final SessionWatches watches;
   private final Restoration restoration;
   private final long session;
@@ -77,6 +78,7 @@ final class Examination {
       List<Listed> listed,
       boolean isLong) {
     this.context = watcher.context;
+    this.watcher = watcher;
     this.watches = watcher.watches;
     this.restoration = restoration;
     this.session = watcher.identity.session();
@@ -135,7 +137,8 @@ final class Examination {
         canTell
             && (view.get(marks).mustHaveSeen() > sinceZxid
                 || sharedTrimmed > Math.max(had, trimmed));
-    LogPosition arrived = canTell ? view.get(marks).arrivedAt(sinceZxid) : new LogPosition.EndOf(0);
+    LogPosition arrived =
+        canTell ? watcher.arrivedAt(view.get(marks), sinceZxid) : new LogPosition.EndOf(0);
     List<@Nullable Change> evident = new ArrayList<>();
     if (isLong && view.misses() != misses) {
       // Those rows will tell whether any node need be read.
@@ -169,7 +172,7 @@ final class Examination {
   private boolean lacksEvents(UnconfirmedEvents.Marks marks, boolean lacksSharedFeed) {
     return lacksSharedFeed
         || marks.mustHaveSeen() > sinceZxid
-        || marks.shedThrough() > Math.max(sinceZxid, marks.arrivedAt(sinceZxid).zxid());
+        || marks.shedThrough() > Math.max(sinceZxid, watcher.arrivedAt(marks, sinceZxid).zxid());
   }
 
   private LocalSubscription localOf(Listed named) {

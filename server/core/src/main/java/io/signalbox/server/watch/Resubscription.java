@@ -130,7 +130,7 @@ final class Resubscription {
     }
     var marks = tables.unconfirmed().marks(session);
     read(
-        view -> view.get(marks).arrivedAt(lastZxidSeen),
+        view -> watcher.arrivedAt(view.get(marks), lastZxidSeen),
         arrived -> {
           watcher.watches.all().forEach(local -> local.noteToldThrough(arrived));
           watcher.resume(all, trimmedZxid, version);

@@ -11,6 +11,8 @@ import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.schema.UnconfirmedEvents.Close;
+import io.signalbox.server.schema.UnconfirmedEvents.Marks;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
@@ -74,6 +76,8 @@ public final class Watcher {
 
   /** Null unless its watches are being restored. */
   private @Nullable Restoration restoration;
+
+  private boolean hasConfirmedClose;
 
   /** Null unless some of its subscriptions may still name another feed. */
   private @Nullable Redirection redirection;
@@ -433,17 +437,38 @@ public final class Watcher {
    *
    * @param pending is called if there is a commit to wait for, and gives what to run after it
    */
-  public void noteArrived(LogPosition last, Supplier<Runnable> pending) {
+  public void noteArrived(LogPosition last, Close close, Supplier<Runnable> pending) {
     Optional<Watch> anchor = watches.held().filter(Watch::isPersistent).findFirst();
     if (anchor.isPresent() && watches.hasToldAllThrough(last)) {
-      long session = identity.session();
-      long repliedZxid = client.answeredZxid();
-      Consumer<TransactionBuilder> note =
-          into -> context.tables().unconfirmed().noteArrived(session, last, repliedZxid, into);
-      context
-          .transactionRunner()
-          .submit(new PartingNote(session, anchor.get(), client.cursor(), note, pending.get()));
+      writeArrived(anchor.get(), last, client.answeredZxid(), close, pending.get());
     }
+  }
+
+  /**
+   * Through where an earlier connection's events have arrived. If only this one's prompt handshake
+   * shows that, it says so in the store, once, for the connections after it.
+   */
+  LogPosition arrivedAt(Marks marks, long clientsZxid) {
+    LogPosition arrived = marks.arrivedAt(client.hasReturnedAfter(marks.close()) ? clientsZxid : 0);
+    if (arrived.zxid() > 0 && !marks.close().equals(Close.OWN) && !hasConfirmedClose) {
+      hasConfirmedClose = true;
+      watches.all().stream()
+          .filter(it -> it.watch.isPersistent())
+          .findFirst()
+          .ifPresent(
+              it -> writeArrived(it.watch, arrived, marks.repliedZxid(), Close.OWN, () -> {}));
+    }
+    return arrived;
+  }
+
+  private void writeArrived(
+      Watch anchor, LogPosition last, long repliedZxid, Close close, Runnable done) {
+    long session = identity.session();
+    Consumer<TransactionBuilder> note =
+        into -> context.tables().unconfirmed().noteArrived(session, last, repliedZxid, close, into);
+    context
+        .transactionRunner()
+        .submit(new PartingNote(session, anchor, client.cursor(), note, done));
   }
 
   /** The connection has ended. */
