@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * room for the replies.
  */
 final class HeavyRead {
-  /** After replies of this size the remaining calls are left for the next step. */
-  private static final int MAX_REPLY_BYTES = 1 << 20;
-
   /** Takes in a node of a megabyte. */
   private static final long MEDIUM_BYTES = 4 << 20;
 
@@ -48,19 +45,24 @@ final class HeavyRead {
     /** The replies to the first of the calls. It may miss. */
     List<Reply> execute(ReadView view) {
       Caller caller = new Caller(session, credentials);
-      long misses = view.misses();
       Tree tree = Tree.of(view);
       calls.forEach(call -> operationOf(call).want(tree));
       List<Reply> replies = new ArrayList<>(calls.size());
       long bytes = 0;
-      while (replies.size() < calls.size() && goesOn(bytes, caller) && view.misses() == misses) {
+      // It goes on after a miss, so that one trip brings the data of all these calls.
+      while (replies.size() < calls.size() && goesOn(bytes, caller) && !view.isOverweight()) {
+        long misses = view.misses();
+        long expectedBytes = view.expectedReplyBytes();
         Call call = calls.get(replies.size());
         ReadOperation operation = operationOf(call);
         replies.add(
             operation.hasCommonAnswer(tree, caller)
                 ? view.remember(call.request(), () -> operation.answer(tree, caller))
                 : operation.answer(tree, caller));
-        bytes += replies.getLast().body().length;
+        bytes +=
+            view.misses() == misses
+                ? replies.getLast().body().length
+                : view.expectedReplyBytes() - expectedBytes;
       }
       return replies;
     }
@@ -86,7 +88,7 @@ final class HeavyRead {
 
   /** Whether a step answers another call, after replies of this size. */
   static boolean goesOn(long replyBytes, Caller caller) {
-    return replyBytes < MAX_REPLY_BYTES && caller.effort() < Caller.MAX_EFFORT;
+    return replyBytes < Reads.MAX_REPLY_BYTES && caller.effort() < Caller.MAX_EFFORT;
   }
 
   static long sizeBytes(List<Reply> replies) {

@@ -11,6 +11,7 @@ import io.signalbox.server.auth.Caller;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.NodeRows;
 import io.signalbox.server.schema.Nodes;
+import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.tree.Read;
 import io.signalbox.server.tree.WatchRequest;
 import java.util.ArrayList;
@@ -177,14 +178,15 @@ final class ReadBatch implements Read.Source {
     return query < 0 ? Node.NONE : nodes.decode(read.path(), pages.get(query).rows());
   }
 
-  /** The least that a step weighs, by the Stats that have come. */
+  /** About what the calls that a step can answer weigh, by the Stats that have come. */
   long weightBytes(ReadStep step, int firstCall, List<Page> pages) {
     long bytes = 0;
+    long maxBytes = ReadView.weightOf(Reads.MAX_REPLY_BYTES, 0);
     for (int call = firstCall; call < firstCall + step.calls().size(); call++) {
       int query = firstQueries[call];
-      if (query >= 0 && NodeRows.hasStat(pages.get(query))) {
+      if (query >= 0 && bytes < maxBytes && NodeRows.hasStat(pages.get(query))) {
         Read read = new Read((Request.Lookup) requests[call]);
-        bytes = Math.max(bytes, read.weightBytes(nodeOf(read, query, pages)));
+        bytes += read.weightBytes(nodeOf(read, query, pages));
       }
     }
     return bytes;

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * store, and are tried again for as long as their connections last.
  */
 public final class Reads {
+  /** After replies of this size a step's remaining calls are left for the next. */
+  static final int MAX_REPLY_BYTES = 1 << 20;
+
   /**
    * One change can make thousands of sessions read in order to set a watch again. So many go at a
    * time, which the other reads do not feel, and which is enough when the store is 50 ms away.
@@ -64,6 +67,14 @@ public final class Reads {
     } else {
       admit(step, version, rearms);
     }
+  }
+
+  /**
+   * How many calls a step can answer, if their replies are like these. The rest are read in vain.
+   */
+  public static int callsOfAStep(List<Reply> replies) {
+    long meanBytes = HeavyRead.sizeBytes(replies) / replies.size();
+    return (int) Math.max(1, MAX_REPLY_BYTES / Math.max(1, meanBytes));
   }
 
   /** While they are held, reads that set watches again wait, and all others go on. */

@@ -66,6 +66,9 @@ final class Reading extends Step implements ReadStep {
       // Either version is fresh enough, since both came after the calls did.
       start(Math.max(version, session.cursor()), false);
     } else {
+      if (session.connection.callCount() > 1) {
+        session.noteRead(replies);
+      }
       session.endRead(this, version, replies);
     }
   }

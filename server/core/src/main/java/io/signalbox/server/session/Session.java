@@ -6,6 +6,7 @@ import io.signalbox.protocol.Handshake;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.expiry.SessionTermination;
+import io.signalbox.server.read.Reads;
 import io.signalbox.server.schema.BatchId;
 import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.LogPosition;
@@ -304,6 +305,11 @@ final class Session extends StepQueue {
     if (calls > 1) {
       batching.noteExecuted(calls, replies.size());
     }
+  }
+
+  /** Some reads of a pipeline have been answered. */
+  void noteRead(List<Reply> replies) {
+    batching.noteAnswerable(Reads.callsOfAStep(replies));
   }
 
   /** Serves a call that is neither a read nor a write. */

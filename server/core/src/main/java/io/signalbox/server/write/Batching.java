@@ -58,6 +58,9 @@ public final class Batching {
    */
   private int maxWriteCalls;
 
+  /** Likewise, by the size of the last replies. */
+  private int maxReads = MAX_READS;
+
   public Batching(int maxCalls) {
     this.maxCalls = maxCalls;
     this.maxWriteCalls = maxCalls;
@@ -90,7 +93,7 @@ public final class Batching {
       boolean fits =
           (write ? lastWrite >= 0 : request instanceof Request.Read)
               && batch.size() < (lastWrite >= 0 ? maxWriteCalls : maxCalls)
-              && reads <= Math.min(MAX_READS, account.maxBatchReads())
+              && reads <= Math.min(lastWrite >= 0 ? MAX_READS : maxReads, account.maxBatchReads())
               // A listing may be of any size, and only a batch of reads alone can be done
               // elsewhere.
               && listings <= (lastWrite >= 0 ? 0 : MAX_LISTINGS)
@@ -107,6 +110,11 @@ public final class Batching {
   /** Notes how many of a write batch's calls were executed. */
   public void noteExecuted(int offered, int executed) {
     maxWriteCalls = Math.min(maxCalls, 2 * (executed < offered ? executed : maxWriteCalls));
+  }
+
+  /** Notes how many reads like the last would be answered together. */
+  public void noteAnswerable(int reads) {
+    maxReads = Math.min(reads, MAX_READS);
   }
 
   /** Just the first call. It may have room for its watch even if the calls together have none. */
