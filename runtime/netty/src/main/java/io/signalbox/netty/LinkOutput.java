@@ -3,6 +3,7 @@ package io.signalbox.netty;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.unix.Socket;
 import io.signalbox.runtime.Invariant;
@@ -24,8 +25,11 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
   /** Null until it has been adopted, which an outgoing link may have to wait for. */
   @Nullable SocketChannel socket;
 
-  /** What lies under the socket, if it is native and has no TLS. Otherwise null. */
+  /** What lies under the socket, if it is native and past any handshake. Otherwise null. */
   @Nullable Socket bare;
+
+  /** Null if what is sent bare needs no TLS. */
+  @Nullable BareTls tls;
 
   boolean isConnected;
   boolean hasEndedOutput;
@@ -186,7 +190,7 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
         queued = frames;
         isHoldingBack = true;
       } else {
-        loop.events().noteWritten(write(frames.takeBatch(socket().alloc())));
+        write(frames.takeBatch(socket().alloc()));
       }
     }
     socket().flush();
@@ -205,11 +209,23 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
     ByteBuffer run = loop.sendBuffer().bytes();
     boolean isFirst = unsentBytes == bytes + (queued == null ? 0 : queued.bytes());
     try {
-      int sent = bare != null && isFirst ? bare.send(run, runStart, runStart + bytes) : 0;
-      if (sent < bytes) {
-        ByteBuffer rest = run.slice(runStart + sent, bytes - sent);
-        loop.events()
-            .noteWritten(write(socket().alloc().directBuffer(bytes - sent).writeBytes(rest)));
+      int taken = 0;
+      int sent = 0;
+      if (bare != null && isFirst && tls == null) {
+        taken = bare.send(run, runStart, runStart + bytes);
+        sent = taken;
+      } else if (bare != null && isFirst && tls != null && tls.mayEncrypt()) {
+        ByteBuffer frames = run.slice(runStart, bytes);
+        ByteBuffer records = tls.encrypt(frames);
+        taken = frames.position();
+        if (records.position(bare.send(records, 0, records.limit())).hasRemaining()) {
+          await(tls.sendRecords(copyOf(records)), taken);
+        } else {
+          sent = taken;
+        }
+      }
+      if (taken < bytes) {
+        write(copyOf(run.slice(runStart + taken, bytes - taken)));
         socket().flush();
       }
       onSent(sent);
@@ -218,21 +234,26 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
     }
   }
 
-  /** Returns its size. */
-  private int write(ByteBuf batch) {
+  private ByteBuf copyOf(ByteBuffer bytes) {
+    return socket().alloc().directBuffer(bytes.remaining()).writeBytes(bytes);
+  }
+
+  private void write(ByteBuf batch) {
     int batchBytes = batch.readableBytes();
-    socket()
-        .write(batch)
-        .addListener(
-            written -> {
-              if (written.isSuccess()) {
-                loop.runGuarded(() -> onSent(batchBytes));
-              } else {
-                // Later batches must not follow a lost one.
-                abort(written.cause());
-              }
-            });
-    return batchBytes;
+    await(socket().write(batch), batchBytes);
+  }
+
+  private void await(ChannelFuture write, int batchBytes) {
+    loop.events().noteWritten(batchBytes);
+    write.addListener(
+        written -> {
+          if (written.isSuccess()) {
+            loop.runGuarded(() -> onSent(batchBytes));
+          } else {
+            // Later batches must not follow a lost one.
+            abort(written.cause());
+          }
+        });
   }
 
   private void onSent(int bytes) {

@@ -97,8 +97,8 @@ final class NettyLink extends LinkOutput {
     }
     socket = adopted;
     isConnected = adopted.isActive();
-    if (socket instanceof UnixChannel unix && !hasTls) {
-      bare = (Socket) unix.fd();
+    if (!hasTls) {
+      goBare();
     }
     try {
       SocketOptions.setUp(socket);
@@ -106,6 +106,13 @@ final class NettyLink extends LinkOutput {
     } catch (ChannelException alreadyReset) {
       abort(alreadyReset);
       return false;
+    }
+  }
+
+  private void goBare() {
+    if (bare == null && socket instanceof UnixChannel unix) {
+      bare = (Socket) unix.fd();
+      tls = socket.pipeline().get(BareTls.class);
     }
   }
 
@@ -228,7 +235,12 @@ final class NettyLink extends LinkOutput {
 
   /** Whether it can be read past Netty: it is between frames, and nothing holds it back. */
   boolean mayReadBare() {
-    return bare != null && bare.isOpen() && maxLentBytes != NONE_LENT && !isHolding() && !closed;
+    return bare != null
+        && bare.isOpen()
+        && maxLentBytes != NONE_LENT
+        && !isHolding()
+        && !closed
+        && (tls == null || (tls.mayDecrypt() && !hasEndedOutput));
   }
 
   /** Reads so if it may, and tells whether that was all there was to do. */
@@ -237,8 +249,13 @@ final class NettyLink extends LinkOutput {
       return false;
     }
     try {
-      ByteBuf input = loop.events().receive(requireNonNull(bare));
-      isDrained = input.isReadable() && input.isWritable();
+      ByteBuf received = loop.events().receive(requireNonNull(bare));
+      ByteBuf input = tls == null ? received : tls.decrypt(received);
+      isDrained = input != null && received.isReadable() && received.isWritable();
+      if (input == null) {
+        socket().pipeline().fireChannelRead(received.copy());
+        return false;
+      }
       loop.events().noteRead(input.readableBytes());
       loop.runGuarded(() -> read(input));
       return isDrained;
@@ -299,6 +316,7 @@ final class NettyLink extends LinkOutput {
       return;
     }
     words = Map.of();
+    goBare();
     if (firstFrameListener != null) {
       firstFrameListener.run();
       firstFrameListener = null;

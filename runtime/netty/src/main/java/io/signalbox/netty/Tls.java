@@ -93,21 +93,30 @@ public final class Tls {
   }
 
   void secureOutgoing(Channel socket, Address peer) {
-    socket.pipeline().addFirst(reporting(connecting.newHandler(socket.alloc()), peer));
+    install(socket, connecting.newHandler(socket.alloc()), peer, false);
   }
 
   void secureIncoming(Channel socket, Address peer) {
-    socket.pipeline().addFirst(allowsPlaintext ? new EitherWay(peer) : accept(socket, peer));
+    if (allowsPlaintext) {
+      socket.pipeline().addFirst(new EitherWay(peer));
+    } else {
+      accept(socket, peer);
+    }
   }
 
-  private SslHandler accept(Channel socket, Address peer) {
-    SslHandler handler = accepting.newHandler(socket.alloc());
-    if (isForClients) {
+  private void accept(Channel socket, Address peer) {
+    install(socket, accepting.newHandler(socket.alloc()), peer, isForClients);
+  }
+
+  private void install(Channel socket, SslHandler handler, Address peer, boolean splitsFrames) {
+    if (splitsFrames) {
       // Otherwise it joins what is written.
       handler.setWrapDataSize(0);
       socket.pipeline().addLast(new FrameSplitter());
     }
-    return reporting(handler, peer);
+    socket
+        .pipeline()
+        .addFirst(new BareTls(handler.engine(), splitsFrames), reporting(handler, peer));
   }
 
   static Optional<String> certifiedName(Channel socket) {
@@ -170,11 +179,9 @@ public final class Tls {
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf input = (ByteBuf) message;
       if (input.getByte(input.readerIndex()) == HANDSHAKE_RECORD) {
-        context.pipeline().replace(this, null, accept(context.channel(), peer));
-      } else {
-        context.pipeline().remove(this);
+        accept(context.channel(), peer);
       }
-      context.fireChannelRead(input);
+      context.pipeline().remove(this).fireChannelRead(input);
     }
   }
 }
