@@ -169,6 +169,7 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 - [Shedding sessions](shedding.md) from a server that is crowded, starved or cut off
 - [Pinning the stored bytes](stored-format.md), and marking a store with their version
 - [Upgrading one node at a time](upgrading.md), with one format for the whole cluster
+- [Releasing 0.4](releasing-0.4.md): the real old builds, their disks and backups, and a refusal for the format of 0.2
 
 **Moving from ZooKeeper, and back**
 - [No session before the import](awaiting-an-import.md), and the addresses that Curator drops
