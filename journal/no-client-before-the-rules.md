@@ -11,7 +11,8 @@ The test of a later server had waited half a second first.
 | Each handshake reads the rules. | They can be large. |
 | **Each handshake reads the number of the last order, and waits until its loop has that.** | Chosen. It is one more row in a read that is made anyway. |
 
-So a handshake that comes just after any order waits for a tick and a read. The test is `EvictionTest.aBanHoldsFromTheFirstMomentOfAServerOrOfARestoredStore`, and both its cases failed.
+So a handshake that comes just after any order waits for a tick and a read. One whose read finds the store still locked is turned away, since its attach might see the opening and it has not seen the rules. A reader found that race, and no test aims at it.
+The test is `EvictionTest.aBanHoldsFromTheFirstMomentOfAServerOrOfARestoredStore`, and both its cases failed.
 
 ## Three commands that said the wrong thing
 
