@@ -77,7 +77,7 @@ final class Archiving implements Archiver.Host, Folder {
   }
 
   Archive archive() {
-    return new Archive(this, _ -> {});
+    return new Archive(this, Runnable::run, _ -> {});
   }
 
   @Override

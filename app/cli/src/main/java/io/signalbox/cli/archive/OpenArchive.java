@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -36,7 +37,8 @@ public final class OpenArchive {
   /** It waits a moment for a running archiver, so that the archive has all that came before. */
   public OpenArchive(Path directory, Consumer<Progress> progress) {
     Instant now = Instant.now();
-    Archive latest = new Archive(ArchiveDirectory.existing(directory), progress);
+    Archive latest =
+        new Archive(ArchiveDirectory.existing(directory), ForkJoinPool.commonPool(), progress);
     while (When.time(now).isAfter(latest.end())
         && When.time(Instant.now().minus(LAG)).isBefore(latest.end())) {
       LockSupport.parkNanos(POLL.toNanos());

@@ -6,6 +6,7 @@ import io.signalbox.server.transfer.Progress;
 import io.signalbox.server.transfer.TransferFailure;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -18,13 +19,18 @@ public final class Archive {
   private static final int PROGRESS_STEP = 1 << 16;
 
   private final Folder folder;
+  private final Executor helpers;
   private final Consumer<Progress> progress;
   private final List<Manifest.Run> runs;
   private final Moment end;
   private long changesRead;
   private long itemsRead;
 
-  public Archive(Folder folder, Consumer<Progress> progress) {
+  /**
+   * @param helpers decompress and decode, beside the caller
+   */
+  public Archive(Folder folder, Executor helpers, Consumer<Progress> progress) {
+    this.helpers = helpers;
     this.folder = folder;
     this.progress = progress;
     this.runs = Manifest.read(folder).runs();
@@ -33,7 +39,7 @@ public final class Archive {
 
   /** The same archive as it is now. */
   public Archive reopened() {
-    return new Archive(folder, progress);
+    return new Archive(folder, helpers, progress);
   }
 
   /** Its changes come after this. */
@@ -73,7 +79,7 @@ public final class Archive {
           if (segment.end().zxid() < next.zxid()) {
             throw folder.damage(Segment.nameOf(segment.start()), "it is an older, shorter copy");
           }
-          Optional<NodeChange> following = segment.read(folder, after, through, counting);
+          Optional<NodeChange> following = segment.read(folder, after, through, helpers, counting);
           if (following.isPresent()) {
             return following;
           }

@@ -117,7 +117,7 @@ final class ArchiveWriter {
     segment = new Segment(start, start, 0);
     try {
       segment = Segment.open(folder, start);
-      segment.read(folder, When.zxid(0), When.zxid(Long.MAX_VALUE), _ -> {});
+      segment.read(folder, When.zxid(0), When.zxid(Long.MAX_VALUE), Runnable::run, _ -> {});
       folder.truncate(Segment.nameOf(start), segment.length());
       isSound = true;
     } catch (TransferFailure damage) {

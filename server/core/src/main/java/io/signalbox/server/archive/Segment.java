@@ -8,9 +8,9 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -75,39 +75,38 @@ record Segment(Moment start, Moment end, long length) {
   /**
    * Gives the changes after one moment and through another.
    *
+   * @param helpers unpack the next frames meanwhile
    * @return the first change after those, if it has one
    */
-  Optional<NodeChange> read(Folder folder, When after, When through, Consumer<NodeChange> into) {
+  Optional<NodeChange> read(
+      Folder folder, When after, When through, Executor helpers, Consumer<NodeChange> into) {
     String name = nameOf(start);
+    Unpacking frames = new Unpacking(after, through, helpers, into);
     try (InputStream in = new BufferedInputStream(folder.open(name))) {
       in.skipNBytes(HEADER_BYTES);
       for (long offset = HEADER_BYTES; offset < length; ) {
         byte[] bytes = take(in, FRAME_HEADER_BYTES);
-        require(isSealed(bytes), folder, offset);
+        require(isSealed(bytes), folder, offset, frames);
         ByteBuffer header = ByteBuffer.wrap(bytes);
         Moment last = new Moment(header.getLong(), header.getLong());
         int packedBytes = header.getInt();
         if (after.isBefore(last)) {
           byte[] packed = take(in, packedBytes);
-          require(header.getInt() == checksum(packed, packedBytes), folder, offset);
-          List<NodeChange> changes = new ArrayList<>();
-          NodeChangeFormat.decode(Zstd.decompress(packed, header.getInt()), 0, changes);
-          for (NodeChange change : changes) {
-            if (!through.includes(change)) {
-              return Optional.of(change);
-            } else if (!after.includes(change)) {
-              into.accept(change);
-            }
+          require(header.getInt() == checksum(packed, packedBytes), folder, offset, frames);
+          frames.add(packed, header.getInt());
+          if (through.isBefore(last)) {
+            break;
           }
         } else {
           in.skipNBytes(packedBytes);
         }
         offset += FRAME_HEADER_BYTES + packedBytes;
       }
-      return Optional.empty();
     } catch (IOException failure) {
+      var _ = frames.finish();
       throw folder.unreadable(name, failure);
     }
+    return frames.finish();
   }
 
   static int checksum(byte[] bytes, int length) {
@@ -116,8 +115,10 @@ record Segment(Moment start, Moment end, long length) {
     return (int) checksum.getValue();
   }
 
-  private void require(boolean isSound, Folder folder, long offset) {
+  /** The changes before the damage are given first. */
+  private void require(boolean isSound, Folder folder, long offset, Unpacking earlier) {
     if (!isSound) {
+      var _ = earlier.finish();
       throw folder.damage(nameOf(start), "a checksum is wrong after byte " + offset);
     }
   }
