@@ -44,13 +44,15 @@ class StreamBacklogTest {
   }
 
   @Test
-  void aStandbyFarAwayTakesSecondsForABulkLoad() {
+  void aStandbyFarAwayReadsABulkLoadOnceAndInSeconds() {
     regions.start().catchUp();
     setOften(300, 200_000);
     Duration begun = regions.primary.now();
+    long before = regions.primary.store.scannedBytes();
     regions.start().catchUp();
 
     assertThat(regions.primary.now().minus(begun)).isLessThan(ofSeconds(5));
+    assertThat(regions.primary.store.scannedBytes() - before).isLessThan(75_000_000);
     assertThat(Regions.tree(regions.second)).isEqualTo(Regions.tree(regions.primary));
   }
 
