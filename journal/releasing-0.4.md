@@ -60,6 +60,8 @@ A *tree* is every node as the official client reads it: data, all of its Stat, a
 | `bin/signalbox dev` in a fresh clone, with a restart | Before | It served, and kept its data. Maven's cache was full already. |
 | `bench fleet --strict` from the tarball and from a clone, with 2,000 sessions and 4,000 writes a second | Before | No wrong answer. Each ran from a path with a space, as root and as a user who cannot write there. |
 
+The first row of the first table, and that of the disks of 0.2, were run again on a7e881c7 and were right.
+
 All nine breaches were spare events to a Go client: a repeat, or the event of a watch that it had not listed. Each came from a server that ran 0.3 at that moment. 0.4 [mends that fault](../CHANGELOG.md#fixed), and cannot mend it in a server of 0.3.
 
 ## The version
