@@ -138,26 +138,34 @@ public final class WatchTables {
 
   /** The first subscriptions of a session. */
   public RangeRead<List<Subscription>> subscriptions(long session, int limit) {
-    return subscriptions(
-        session, Range.startingWith(Keyspace.ownedBySession(session, SUBSCRIPTION)), limit);
+    return subscriptions(Range.startingWith(Keyspace.ownedBySession(session, SUBSCRIPTION)), limit);
   }
 
   /** The next subscriptions of a session. */
   public RangeRead<List<Subscription>> subscriptionsAfter(long session, Watch last, int limit) {
     Range all = Range.startingWith(Keyspace.ownedBySession(session, SUBSCRIPTION));
-    return subscriptions(session, all.after(keyUnderSession(session, last)), limit);
+    return subscriptions(all.after(keyUnderSession(session, last)), limit);
   }
 
-  private RangeRead<List<Subscription>> subscriptions(long session, Range range, int limit) {
-    int known = Keyspace.ownedBySession(session, SUBSCRIPTION).length();
-    return new RangeRead<>(
-        range, limit, rows -> rows.stream().map(row -> decodeSubscription(row, known)).toList());
+  private RangeRead<List<Subscription>> subscriptions(Range range, int limit) {
+    return new RangeRead<>(range, limit, this::decodeSubscriptions);
   }
 
-  private Subscription decodeSubscription(Row row, int prefixLength) {
-    Watch.Kind kind = Watch.Kind.ofCode(row.key().bytes()[prefixLength]);
-    Watch watch = new Watch(kind, Keyspace.textAfter(prefixLength + 1, row.key()));
-    return new Subscription(watch, versionstamps.get(ByteBuffer.wrap(row.value())));
+  private List<Subscription> decodeSubscriptions(List<Row> rows) {
+    List<Subscription> all = new ArrayList<>(rows.size());
+    for (Row row : rows) {
+      all.add(decodeSubscription(row));
+    }
+    return all;
+  }
+
+  /** After the group come a zero, the item, the kind and the path. */
+  private Subscription decodeSubscription(Row row) {
+    byte[] tail = new byte[row.keyLengthAfterGroup() - 2];
+    row.copyEndOfKey(tail.length, tail, 0);
+    Watch watch =
+        new Watch(Watch.Kind.ofCode(tail[0]), new String(tail, 1, tail.length - 1, UTF_8));
+    return new Subscription(watch, versionstamps.get(row.array(), row.valueOffset()));
   }
 
   /** Appends a change, whose zxid is pending. Appending it twice is appending it once. */

@@ -48,6 +48,7 @@ final class Examination {
       LogPosition arrivedThrough,
       List<@Nullable Change> evident,
       int nodesRead,
+      boolean trustsLogs,
       boolean hasLostTrack) {}
 
   private final StoreContext context;
@@ -89,8 +90,28 @@ final class Examination {
     this.listed = listed;
   }
 
+  /**
+   * Arms the whole piece, and tells whether it has, if the session has already read all that those
+   * watches missed. No trimming since can change that.
+   */
+  boolean finishUnread() {
+    if (!isLong || !restoration.hasReadAllSince(sinceZxid)) {
+      return false;
+    }
+    for (Listed named : listed) {
+      if (named.watch().isPersistent() || !localOf(named).isLoggedSince(sinceZxid)) {
+        return false;
+      }
+    }
+    while (!isFinished()) {
+      watches.armListed(localOf(listed.get(examined++)), sinceZxid);
+    }
+    return true;
+  }
+
   /** Examines the next page, and gives the fresh version at which it did. */
   void readOn(BooleanSupplier wanted, LongConsumer done) {
+    boolean hadReadLogs = restoration.hasReadLogs();
     context
         .readRunner()
         .readWithin(
@@ -103,6 +124,9 @@ final class Examination {
               if (page.isOverweight()) {
                 readOn(wanted, done);
               } else {
+                if (hadReadLogs && page.result().trustsLogs) {
+                  restoration.noteReadAllSince(sinceZxid);
+                }
                 accept(page.result(), page.version());
                 done.accept(page.version());
               }
@@ -142,7 +166,7 @@ final class Examination {
     List<@Nullable Change> evident = new ArrayList<>();
     if (isLong && view.misses() != misses) {
       // Those rows will tell whether any node need be read.
-      return new Findings(trimmed, arrived, evident, 0, false);
+      return new Findings(trimmed, arrived, evident, 0, false, false);
     }
     boolean isLost = false;
     int nodes = 0;
@@ -165,7 +189,7 @@ final class Examination {
         break;
       }
     }
-    return new Findings(trimmed, arrived, evident, nodes, isLost);
+    return new Findings(trimmed, arrived, evident, nodes, trustsLogs, isLost);
   }
 
   /** For a persistent watch. What is known to have arrived need not have been kept. */

@@ -10,9 +10,11 @@ import io.signalbox.server.txn.TailReader;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Hands what the {@linkplain ChangeFeeds feeds} bring to those of one loop's sessions that it
@@ -32,6 +34,10 @@ public final class FeedReader {
   private record Enrolled(Watcher watcher, int place) {}
 
   final ChangeQueues queues = new ChangeQueues();
+
+  /** Those whose {@link Resubscription} has gone past its first page, and has not ended. */
+  final Set<Watcher> resubscribing = new HashSet<>();
+
   private final StoreContext context;
   private final Reads reads;
   private final Sweep sweep;
@@ -63,6 +69,7 @@ public final class FeedReader {
   }
 
   void withdraw(Watcher watcher) {
+    resubscribing.remove(watcher);
     if (sessions.remove(watcher.identity.fence()) instanceof Enrolled enrolled) {
       sweep.remove(enrolled.place);
     }

@@ -34,6 +34,9 @@ final class Restoration {
   /** How far the log was trimmed when the subscriptions were restored. */
   private long trimmedZxid;
 
+  /** The logs were read, and then found to lack nothing after this zxid. Else it is negative. */
+  private long wholeSinceZxid = -1;
+
   /** Null unless a watch of an earlier connection has yet to be listed or ruled out. */
   private @Nullable ListEnd listEnd;
 
@@ -115,6 +118,18 @@ final class Restoration {
     }
     watches.holdBackAfter(catchUp.readThrough());
     watcher.finishStep();
+  }
+
+  boolean hasReadLogs() {
+    return catchUp.isFinished();
+  }
+
+  void noteReadAllSince(long zxid) {
+    wholeSinceZxid = zxid;
+  }
+
+  boolean hasReadAllSince(long zxid) {
+    return zxid == wholeSinceZxid;
   }
 
   /** Given that no step is under way. */
@@ -222,7 +237,13 @@ final class Restoration {
   private void subscribe(Request.SetWatches piece, List<Listed> listed) {
     List<Watch> unknown = watches.subscribe(Listed.unready(listed), Watcher.MAX_UPKEEP_PATH_CHARS);
     if (unknown.isEmpty()) {
-      examine(new Examination(watcher, this, piece, listed, catchUp.isMany(listed.size())));
+      var examination =
+          new Examination(watcher, this, piece, listed, catchUp.isMany(listed.size()));
+      if (examination.finishUnread()) {
+        context.loop().execute(() -> watcher.endStep(client.cursor(), this::noteExamined));
+      } else {
+        examine(examination);
+      }
       return;
     }
     client.subscribe(

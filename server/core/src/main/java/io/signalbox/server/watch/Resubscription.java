@@ -2,6 +2,7 @@ package io.signalbox.server.watch;
 
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.LogPosition;
+import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.RangeRead;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.SessionState;
@@ -10,6 +11,7 @@ import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -19,9 +21,15 @@ import java.util.function.Function;
  * version. Then it reads the session's unconfirmed events.
  */
 final class Resubscription {
+  /**
+   * A loop's sessions share so many pages in a trip, which it takes in within a few milliseconds.
+   */
+  private static final int PAGES_AT_ONCE = 10;
+
   /** Some subscriptions, and the version at which they were read. */
   private record Page(
       List<WatchTables.Subscription> subscriptions,
+      int askedRows,
       long trimmedZxid,
       boolean hasEvents,
       long version) {}
@@ -36,6 +44,7 @@ final class Resubscription {
   private final List<Watch> all = new ArrayList<>();
   private long trimmedZxid;
   private long version;
+  private int maxPages = PAGES_AT_ONCE;
 
   Resubscription(Watcher watcher) {
     this.watcher = watcher;
@@ -75,10 +84,39 @@ final class Resubscription {
     var events = tables.unconfirmed().after(session, new LogPosition.EndOf(lastZxidSeen), 1);
     return new Page(
         view.get(subscriptions),
+        subscriptions.limit(),
         view.get(tables.watchTables().trimmedThrough(session)),
         // A client that has had no reply holds no watch.
         lastZxidSeen > 0 && !view.get(events).isEmpty(),
         view.version());
+  }
+
+  private void readOn() {
+    Set<Watcher> sharing = watcher.feedReader.resubscribing;
+    sharing.add(watcher);
+    int pages = Math.max(1, maxPages / sharing.size());
+    read(
+        view -> nextPages(pages, view),
+        page -> {
+          sharing.remove(watcher);
+          maxPages = page.askedRows < pages * pageRows ? 1 : maxPages;
+          accept(page);
+        });
+  }
+
+  /**
+   * Gives just one if they outweigh one of the longest paths. So it does after a failure, which
+   * brings a fresh view, since they may take longer than a version lasts.
+   */
+  private Page nextPages(int pages, ReadView view) {
+    var next = tables.watchTables().subscriptionsAfter(session, all.getLast(), pages * pageRows);
+    if (pages == 1) {
+      return pageOf(next, view);
+    } else if (view.isFresh()) {
+      return nextPages(1, view);
+    }
+    var several = view.weigh((long) pageRows * Paths.MAX_PATH_BYTES, it -> pageOf(next, it));
+    return several.isOverweight() ? nextPages(1, view) : several.result();
   }
 
   private void accept(Page page) {
@@ -93,9 +131,8 @@ final class Resubscription {
     }
     if (!watcher.watches.chargeRestored()) {
       watcher.giveUp();
-    } else if (page.subscriptions.size() == pageRows) {
-      var next = tables.watchTables().subscriptionsAfter(session, all.getLast(), pageRows);
-      read(view -> pageOf(next, view), this::accept);
+    } else if (page.subscriptions.size() == page.askedRows) {
+      readOn();
     } else if (page.hasEvents) {
       readEvents(new LogPosition.EndOf(lastZxidSeen));
     } else {
