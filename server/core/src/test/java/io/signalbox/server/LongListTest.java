@@ -32,7 +32,7 @@ class LongListTest {
     scene.comeBack();
 
     assertThat(scene.watcher.events()).isEqualTo(missed);
-    assertThat(scene.rig.now().minus(began)).isLessThan(trip.multipliedBy(18));
+    assertThat(scene.rig.now().minus(began)).isLessThan(trip.multipliedBy(13));
   }
 
   /** With many changes, the log is still being read when the later pieces have their turns. */

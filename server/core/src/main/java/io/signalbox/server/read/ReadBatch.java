@@ -54,6 +54,9 @@ final class ReadBatch implements Read.Source {
   private int calls;
   private int rearming;
 
+  /** The queries for children that those steps have added. */
+  private List<Integer> relistings = List.of();
+
   /** By their first query, the replies that several calls want. */
   private @Nullable Reply @Nullable [] common;
 
@@ -82,7 +85,12 @@ final class ReadBatch implements Read.Source {
     }
     for (int i = 0; i < added.size(); i++, calls++) {
       requests[calls] = (Request.Read) added.get(i).request();
+      int asked = queries.size();
       firstQueries[calls] = ask(requests[calls], maxBytes);
+      if (rearms && requests[calls] instanceof Request.GetChildren && queries.size() > asked) {
+        relistings = relistings.isEmpty() ? new ArrayList<>() : relistings;
+        relistings.add(lastQuery(calls));
+      }
     }
   }
 
@@ -120,6 +128,10 @@ final class ReadBatch implements Read.Source {
 
   int rearming() {
     return rearming;
+  }
+
+  List<Integer> relistings() {
+    return relistings;
   }
 
   /** The replies to the first of a step's calls, or none. */

@@ -24,6 +24,18 @@ public final class Reads {
    */
   private static final int MAX_REARMING = 192;
 
+  /**
+   * Fewer go if they list many wide directories, as after a lost rack: about so many names in all.
+   * Those that list the same one in a trip count once. See journal/a-herd-of-wide-listings.md.
+   */
+  private static final int MAX_RELISTED_NAMES = 3072;
+
+  /** No directory counts as wider, so that there is always room for 32. */
+  private static final int WIDEST_NAMES = MAX_RELISTED_NAMES / 32;
+
+  /** Each listing moves the mean width by this part of the difference. */
+  private static final int SMOOTHING = 8;
+
   /** With more steps under way, a step's first trip has room only for nodes of the usual size. */
   private static final int MAX_GENEROUS_STEPS = 512;
 
@@ -46,6 +58,8 @@ public final class Reads {
   private int lastQueries;
   private int underWay;
   private int rearming;
+  private int relistings;
+  private double meanNames;
   private boolean isHerdHeld;
 
   public Reads(StoreContext context, HeavyReads onBulkLoop) {
@@ -62,7 +76,7 @@ public final class Reads {
    * @param rearms whether it only sets watches again, and so most likely follows an event
    */
   public void start(ReadStep step, long version, boolean rearms) {
-    if (rearms && (isHerdHeld || rearming >= MAX_REARMING)) {
+    if (rearms && !(herd.isEmpty() && hasRoomForHerd())) {
       herd.add(step);
     } else {
       admit(step, version, rearms);
@@ -83,8 +97,16 @@ public final class Reads {
     admitHerd();
   }
 
+  /** The next trip's last listing does not count yet, so that others can still share it. */
+  private boolean hasRoomForHerd() {
+    int gathered = fresh == null ? 0 : Math.max(0, fresh.relistings().size() - 1);
+    return !isHerdHeld
+        && rearming < MAX_REARMING
+        && (relistings + gathered) * meanNames < MAX_RELISTED_NAMES;
+  }
+
   private void admitHerd() {
-    while (!isHerdHeld && rearming < MAX_REARMING && herd.poll() instanceof ReadStep step) {
+    while (hasRoomForHerd() && herd.poll() instanceof ReadStep step) {
       admit(step, ReadView.FRESH, true);
     }
   }
@@ -122,10 +144,12 @@ public final class Reads {
   private void send() {
     long sentNanos = context.loop().nowNanos();
     if (fresh instanceof ReadBatch batch) {
+      relistings += batch.relistings().size();
       lastQueries = batch.queries().size();
       context.store().readFresh(batch.queries(), result -> take(batch, sentNanos, result));
     }
     if (dated instanceof ReadBatch batch) {
+      relistings += batch.relistings().size();
       context.store().read(datedVersion, batch.queries(), result -> take(batch, sentNanos, result));
     }
     fresh = null;
@@ -136,6 +160,13 @@ public final class Reads {
     List<ReadStep> steps = batch.steps();
     underWay -= steps.size();
     rearming -= batch.rearming();
+    relistings -= batch.relistings().size();
+    if (!batch.relistings().isEmpty() && result instanceof ReadResult.Found found) {
+      for (int query : batch.relistings()) {
+        int names = Math.min(WIDEST_NAMES, found.pages().get(query).rows().size());
+        meanNames += (names - meanNames) / SMOOTHING;
+      }
+    }
     long nowNanos = context.loop().nowNanos();
     int firstCall = 0;
     for (int i = 0; i < steps.size(); i++) {
