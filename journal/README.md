@@ -62,6 +62,7 @@ The third round only [fixed bugs](#the-bugs-of-version-02), and left 43 known is
 
 **The failures that bite at scale**
 - [Losing a rack](rack-loss.md) of 3,000 sessions at once
+- [A herd of wide listings](a-herd-of-wide-listings.md) after a lost rack, and where a herd's time goes
 - [The herd](herd.md): 20,000 sessions watch one directory
 - [A ping's answer waits for older events](pings-and-events.md): how a slow server broke *event-first*
 - [Deep pipelines](deep-pipelines.md): one session has a thousand requests in flight
@@ -396,6 +397,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [A close needs the client's word](a-close-needs-the-clients-word.md), and where no client can give it
 - [A close needs a prompt return](a-close-needs-a-prompt-return.md), or a proxy may have made it
 - [One horizon for the events that are kept](one-horizon-for-events.md), in place of three forms and two budgets
+- [A long list of watches in eleven trips](a-long-list-in-eleven-trips.md)
 - [Polling the log while watches are redirected](polling-while-redirecting.md), so that 10,000 of them hold up no reply
 - [A refused watch had an old zxid](bug-a-refused-watch-had-an-old-zxid.md)
 - [The rest of an old list ended a new one](bug-the-rest-of-an-old-list-ended-a-new-one.md), and what else the stock clients were put through

@@ -1,6 +1,6 @@
 # Polling the log while watches are redirected
 
-2027-01-08 · current
+2027-01-08 · replaced in part by [A long list of watches in eleven trips](a-long-list-in-eleven-trips.md)
 
 ## Problem
 
