@@ -450,6 +450,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [What the redesign gained](what-the-redesign-gained.md): half the CPU, and a third more writes
 - [Twice the rate](twice-the-rate.md): where each goal stands, and where the rest goes
 - [What makes the tail](what-makes-the-tail.md), and why no thread is pinned
+- [Timing many kinds of work](time-wide.md), beside 0.3 and ZooKeeper; TLS goes past Netty, and large nodes are read once
 - [Raising a tree of 0.2 when it is opened](raising-an-old-tree.md)
 - [One receipt for a transaction](one-receipt-for-a-transaction.md), and what else a write asks of the store; [one read for a turn](one-read-for-a-turn.md), and which writes are slow
 - [A path is looked up once](a-path-is-looked-up-once.md), with large values and wide directories; and [keeping a storm's owner busy](keeping-an-owner-busy.md)
