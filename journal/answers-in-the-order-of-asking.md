@@ -42,7 +42,7 @@ Stock C 3.8, Java, kazoo 2.8, Go and Node.js each got such a batch whole beside 
 | That, and an xid like C's | Events carry no zxid. | It gets the events of ZooKeeper 3.8. |
 | SASL with the xid 1, as kazoo's | A login that cannot be answered is left to time out. | It leaves by its own timer. |
 
-A multi that is refused whole had its error in its steps only for high xids. The C library aborts without them, and its xids wrap to low ones in the end. Now every client finds it there, as with ZooKeeper.
+A multi that is refused whole had its error in its steps only for high xids. The C library aborts without them, and its xids wrap to low ones in the end. Now every client finds it there, as with ZooKeeper. It has since [returned to the header too](breaking-the-features-together.md).
 The price is that kazoo returns that error among the results, where it used to raise it. The tests' client still takes it for the call's error, or every test that expects a multi to succeed would have become weaker.
 
 ## Wrong guesses

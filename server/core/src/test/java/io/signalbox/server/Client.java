@@ -436,17 +436,27 @@ final class Client {
       }
     }
 
-    /** A multi that is refused whole says so in its first step. Tests must not overlook that. */
+    /** A multi that is refused whole says so in its header for kazoo, and in its steps for C. */
     private ErrorCode errorOf(io.signalbox.wireclient.Frame frame) {
       if (!multis.remove(frame.xid())) {
         return ErrorCode.ofCode(frame.error());
       }
-      assertThat(frame.error()).as("the C library would abort").isZero();
-      MultiHeader first = new RecordReader().next(frame.body().duplicate(), new MultiHeader());
-      return Stream.of(ErrorCode.BAD_ARGUMENTS, ErrorCode.CONNECTION_LOSS)
-          .filter(error -> error.code() == first.getErr())
-          .findAny()
-          .orElse(ErrorCode.OK);
+      assertThat(frame.body().hasRemaining()).as("without steps, the C library aborts").isTrue();
+      ErrorCode error = errorAmongSteps(frame.body().duplicate());
+      if (frame.error() != 0
+          || error == ErrorCode.CONNECTION_LOSS
+          || error == ErrorCode.OPERATION_TIMEOUT) {
+        assertThat(frame.error()).as("kazoo raises only this").isEqualTo(error.code());
+      }
+      return ErrorCode.ofCode(frame.error());
+    }
+
+    private static ErrorCode errorAmongSteps(ByteBuffer steps) {
+      MultiHeader step = new RecordReader().next(steps, new MultiHeader());
+      while (step.getType() == OpCode.ERROR && !step.getDone() && steps.getInt() == 0) {
+        step = new RecordReader().next(steps, new MultiHeader());
+      }
+      return step.getDone() ? ErrorCode.OK : ErrorCode.ofCode(step.getErr());
     }
 
     @Override

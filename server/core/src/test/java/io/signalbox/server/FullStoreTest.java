@@ -118,6 +118,15 @@ class FullStoreTest {
         .containsExactly(OK, NO_NODE);
   }
 
+  /** Its queue takes a multi that raises nothing for done. Other errors stay as in ZooKeeper. */
+  @Test
+  void kazooFindsThatRefusalInTheHeader() {
+    assertThat(
+            client.outcomes(
+                multi(delete("/b"), create("/new", PERSISTENT)), multi(delete("/missing"))))
+        .containsExactly(SYSTEM_ERROR, OK);
+  }
+
   @Test
   void aRefusedCreateDoesNotTakeAnotherSessionsDeleteWithIt() {
     for (int round = 0; round < 20; round++) {

@@ -144,6 +144,11 @@ public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
     return new Reply(error, endMulti(steps), NO_STATS);
   }
 
+  /** The same body, with this error in its header. */
+  public Reply headedBy(ErrorCode header) {
+    return new Reply(header, body, statOffsets);
+  }
+
   /** The czxid in the Stat with this index. */
   public long czxid(int stat) {
     return Bytes.getLong(body, statOffsets[stat]);

@@ -28,24 +28,32 @@ final class ClientLibrary {
   }
 
   /**
-   * The reply in a form that ends no library's process. C reads a multi's steps whatever the header
-   * says, so everybody finds its error there, as with ZooKeeper. Node.js throws at an error for
-   * which it has no name. Its handshake is short, but so is Go's, which has a name for neither.
+   * The reply in a form that ends no library's process, and that none takes for a success. Node.js
+   * throws at an error for which it has no name. Its handshake is short, but so is Go's, which has
+   * a name for neither.
    */
   static Reply adapt(Request request, Reply reply, boolean hasShortHandshake) {
-    if (request instanceof Request.Multi multi && !reply.isOk() && !multi.steps().isEmpty()) {
-      return adapt(
-          request, Reply.ofFailedMulti(multi.steps().size(), 0, reply.error()), hasShortHandshake);
-    }
     if (reply.error() == ErrorCode.QUOTA_EXCEEDED && hasShortHandshake) {
-      return Reply.refusal(ErrorCode.SYSTEM_ERROR);
+      return adapt(request, Reply.refusal(ErrorCode.SYSTEM_ERROR), true);
     }
-    if (request instanceof Request.Multi
-        && reply.isOk()
-        && reply.isFailedMulti()
-        && hasShortHandshake) {
-      return reply.withStepsError(ErrorCode.QUOTA_EXCEEDED, ErrorCode.SYSTEM_ERROR);
+    return request instanceof Request.Multi multi && reply.isFailedMulti()
+        ? adaptFailure(multi, reply, hasShortHandshake)
+        : reply;
+  }
+
+  /**
+   * C reads a multi's steps whatever the header says. kazoo raises only the header's error, and its
+   * own queue ignores the steps. So a refusal that is not the steps' fault is in both
+   * (journal/breaking-the-features-together.md).
+   */
+  private static Reply adaptFailure(Request.Multi multi, Reply reply, boolean hasShortHandshake) {
+    if (!reply.isOk()) {
+      return Reply.ofFailedMulti(multi.steps().size(), 0, reply.error()).headedBy(reply.error());
+    } else if (reply.refuses(multi, ErrorCode.SYSTEM_ERROR)) {
+      return reply.headedBy(ErrorCode.SYSTEM_ERROR);
     }
-    return reply;
+    return hasShortHandshake
+        ? reply.withStepsError(ErrorCode.QUOTA_EXCEEDED, ErrorCode.SYSTEM_ERROR)
+        : reply;
   }
 }
