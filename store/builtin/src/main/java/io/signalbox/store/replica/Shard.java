@@ -54,8 +54,11 @@ final class Shard {
   private final AtomicLong unsentBytes;
   private final boolean[] isOwn;
 
-  /** By one more than the partition of a run, 1 if it concerns this shard, and else 0. */
-  private final byte[] concerns;
+  /**
+   * By one more than the partition of a run, the round after which it concerns this shard. Half of
+   * what a node replays is in its checkpoints already.
+   */
+  private final long[] concernsAfter;
 
   /** The numbers of such runs, in a part of a section. */
   private final int[] picked = new int[256];
@@ -113,11 +116,10 @@ final class Shard {
     this.unsentBytes = unsentBytes;
     this.partitions = new Partition[partitionCount];
     this.isOwn = new boolean[partitionCount];
-    this.concerns = new byte[partitionCount + 1];
-    concerns[Section.EVERY_PARTITION + 1] = 1;
+    this.concernsAfter = new long[partitionCount + 1];
     for (int number = 0; number < partitionCount; number++) {
       isOwn[number] = owns.test(number);
-      concerns[number + 1] = (byte) (isOwn[number] ? 1 : 0);
+      concernsAfter[number + 1] = isOwn[number] ? 0 : Long.MAX_VALUE;
     }
   }
 
@@ -184,6 +186,7 @@ final class Shard {
         try {
           Partition partition = PartitionFile.load(disk, number, pages, hasher);
           partitions[number] = partition;
+          concernsAfter[number + 1] = partition.firstRound;
           loaded.files.put(number, partition.first);
         } catch (CorruptionException damage) {
           loaded.damage.add(damage);
@@ -216,6 +219,7 @@ final class Shard {
     if (partitions[number] instanceof Partition partition) {
       partition.release();
       partitions[number] = null;
+      concernsAfter[number + 1] = 0;
       watches.returnAll();
     }
     tidy();
@@ -296,7 +300,7 @@ final class Shard {
     long round = step.round();
     long versionstamp = step.versionstampOf(part.bundle);
     for (int first = 0; first < section.runCount(); first += picked.length) {
-      for (int k = 0, count = pick(section, first); k < count; k++) {
+      for (int k = 0, count = pick(section, first, round); k < count; k++) {
         int i = picked[k];
         int number = section.partition(i);
         int each = Math.max(0, number);
@@ -318,11 +322,11 @@ final class Shard {
   }
 
   /** It has no branch, which the processor would guess wrong for each run. */
-  private int pick(Section section, int first) {
+  private int pick(Section section, int first, long round) {
     int count = 0;
     for (int i = first, end = Math.min(section.runCount(), first + picked.length); i < end; i++) {
       picked[count] = i;
-      count += concerns[section.partition(i) + 1];
+      count += (int) ((concernsAfter[section.partition(i) + 1] - round) >>> (Long.SIZE - 1));
     }
     prefetch.fetchRuns(section, picked, count);
     return count;

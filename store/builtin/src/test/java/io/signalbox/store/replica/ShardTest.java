@@ -6,9 +6,11 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Query;
 import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.HeapMemory;
+import io.signalbox.store.disk.BlockFile;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.layout.Planner;
 import io.signalbox.store.layout.ReplicaSets;
@@ -46,12 +48,45 @@ class ShardTest {
   private final Shard shard =
       new Shard(
           new Simulation(1).newProcess().newLoop(),
-          new Slabs(new HeapMemory()),
+          new Slabs(new CountingMemory()),
           new AtomicLong(),
           WholeKeys.HASHER,
           1,
           _ -> true);
   private long round;
+  private long loads;
+
+  private final class CountingMemory extends HeapMemory {
+    @Override
+    public long getLong(long address) {
+      loads++;
+      return super.getLong(address);
+    }
+  }
+
+  @Test
+  void aReplayLooksUpNothingForTheWritesThatACheckpointHas() {
+    loadCheckpointOf(10);
+    loads = 0;
+    write(10);
+    assertThat(loads).isZero();
+
+    model.clear();
+    write(1);
+    assertHoldsTheModel();
+  }
+
+  @Test
+  void aCopyGetsTheWritesThatADroppedCheckpointHad() {
+    loadCheckpointOf(10);
+    shard.drop(0);
+    shard.awaitCopy(0);
+    write(10);
+
+    installEmptyCopy();
+
+    assertHoldsTheModel();
+  }
 
   @Test
   void theWritesThatACopyMissesCountAsDataAndAreAppliedInTheirOrder() {
@@ -59,14 +94,9 @@ class ShardTest {
     long written = write(100);
     assertThat(shard.usedBytes()).isBetween(written, written + written / 10);
 
-    shard.restore(
-        0, List.of(new PartitionFile(WholeKeys.newPartition(), Position.START, 100).next()));
-    shard.install(0);
+    installEmptyCopy();
 
-    model.forEach(
-        (key, value) ->
-            assertThat(Codec.valueOrNull(get(key).finish().position(Long.BYTES + 1)))
-                .isEqualTo(value));
+    assertHoldsTheModel();
   }
 
   @Test
@@ -94,6 +124,26 @@ class ShardTest {
     answers.forEach(it -> shard.send(NOBODY, it));
 
     assertThat(get(key).array()[Long.BYTES]).isEqualTo(LookupFormat.VALUE);
+  }
+
+  private void loadCheckpointOf(long checkpointRound) {
+    SimulatedDisk disk = new SimulatedDisk(random);
+    var file = new PartitionFile(WholeKeys.newPartition(), new Position(1, checkpointRound), 100);
+    BlockFile.write(disk, PartitionFile.name(0), List.of(file.next()));
+    shard.load(disk);
+  }
+
+  private void installEmptyCopy() {
+    shard.restore(
+        0, List.of(new PartitionFile(WholeKeys.newPartition(), Position.START, 100).next()));
+    shard.install(0);
+  }
+
+  private void assertHoldsTheModel() {
+    model.forEach(
+        (key, value) ->
+            assertThat(Codec.valueOrNull(get(key).finish().position(Long.BYTES + 1)))
+                .isEqualTo(value));
   }
 
   /** Each round is one run, of up to several slabs. */
