@@ -33,6 +33,33 @@ class TrimmingTest {
   }
 
   @Test
+  void aNodeThatKeepsRestartingInMidCheckpointGetsToEveryPartition() {
+    Story story = new Story(3, SimulatedCluster.TINY);
+    int node = (story.leader() + 1) % 3;
+    story.cluster.loops(node).get("store-checkpoints").stall(Duration.ofDays(1));
+    story.write(300);
+
+    for (int start = 0; start < SimulatedCluster.TINY.partitions(); start++) {
+      story.cluster.losePower(node);
+      story.cluster.start(node);
+      var loops = story.cluster.loops(node);
+      int[] steps = {0};
+      story
+          .cluster
+          .process(node)
+          .afterEachStep(
+              loop -> {
+                if (loop == loops.get("store-checkpoints") && ++steps[0] == 20) {
+                  loop.stall(Duration.ofDays(1));
+                }
+              });
+      story.letPass(2000);
+    }
+
+    assertThat(story.view().data(node).fileRounds()).isNotEmpty().doesNotContain(0L);
+  }
+
+  @Test
   void entriesAreKeptUntilMostReplicasHaveACheckpointPastThem() {
     Story story = new Story(3, NO_ROOM);
     story.cluster.loops(1).get("store-checkpoints").stall(Duration.ofMinutes(1));

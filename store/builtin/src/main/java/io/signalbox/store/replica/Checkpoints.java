@@ -217,7 +217,12 @@ final class Checkpoints {
       ticksWithoutDonor = 0;
       applier.load();
     } else {
-      stale().limit(1).filter(room::mayCheckpoint).findFirst().ifPresent(this::write);
+      // The oldest holds back the log, and a node that keeps restarting might never get to it.
+      stale()
+          .boxed()
+          .min(Comparator.comparingLong(it -> localPartitions.file(it).round()))
+          .filter(room::mayCheckpoint)
+          .ifPresent(this::write);
     }
   }
 
