@@ -36,6 +36,8 @@ import io.signalbox.runtime.DiskException;
 import io.signalbox.runtime.FormatMismatch;
 import io.signalbox.server.transfer.TransferFailure;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,37 +57,38 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "  bench         Loads Signalbox or ZooKeeper, and checks every answer.",
       "  simulate      Runs a cluster under faults in virtual time.",
       "  chaos         Harms a cluster under load, and checks each promise."
-    },
-    subcommands = {
-      DevCommand.class,
-      StoreCommand.class,
-      ServerCommand.class,
-      LocalCommand.class,
-      StatusCommand.class,
-      RemoveCommand.class,
-      CopiesCommand.class,
-      ForgetCommand.class,
-      RebalanceCommand.class,
-      UpgradeCommand.class,
-      InspectCommand.class,
-      TopCommand.class,
-      DuCommand.class,
-      LimitCommand.class,
-      BanCommand.class,
-      SessionCommand.class,
-      LockCommand.class,
-      ForceRejoinCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      ArchiveCommand.class,
-      HistoryCommand.class,
-      StandbyCommand.class,
-      PromoteCommand.class,
-      ConfigCommand.class,
-      CertificatesCommand.class,
-      TrainCommand.class
     })
 public final class Signalbox {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DevCommand.class,
+          StoreCommand.class,
+          ServerCommand.class,
+          LocalCommand.class,
+          StatusCommand.class,
+          RemoveCommand.class,
+          CopiesCommand.class,
+          ForgetCommand.class,
+          RebalanceCommand.class,
+          UpgradeCommand.class,
+          InspectCommand.class,
+          TopCommand.class,
+          DuCommand.class,
+          LimitCommand.class,
+          BanCommand.class,
+          SessionCommand.class,
+          LockCommand.class,
+          ForceRejoinCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          ArchiveCommand.class,
+          HistoryCommand.class,
+          StandbyCommand.class,
+          PromoteCommand.class,
+          ConfigCommand.class,
+          CertificatesCommand.class,
+          TrainCommand.class);
+
   /** The launcher names here the class of a command whose jars no node has on its classpath. */
   private static final String TOOL_PROPERTY = "signalbox.tool";
 
@@ -102,11 +105,19 @@ public final class Signalbox {
   boolean version;
 
   public static void main(String[] arguments) throws ClassNotFoundException {
-    CommandLine commands = new CommandLine(new Signalbox());
+    List<Class<?>> all = new ArrayList<>(COMMANDS);
     if (System.getProperty(TOOL_PROPERTY) instanceof String tool) {
-      commands.addSubcommand(Class.forName(tool));
+      all.add(Class.forName(tool));
     }
+    // To read the options of every command would delay each start of a node.
+    List<Class<?>> named = all.stream().filter(it -> isNamed(it, arguments)).toList();
+    CommandLine commands = new CommandLine(new Signalbox());
+    (named.isEmpty() ? all : named).forEach(commands::addSubcommand);
     execute(commands, arguments);
+  }
+
+  private static boolean isNamed(Class<?> command, String[] arguments) {
+    return arguments.length > 0 && command.getAnnotation(Command.class).name().equals(arguments[0]);
   }
 
   /** Runs a command, and exits. */
