@@ -11,6 +11,7 @@ import io.signalbox.store.protocol.KeyHasher;
 import io.signalbox.store.protocol.LagDetector;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Position;
+import io.signalbox.store.protocol.Rounds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -219,7 +220,16 @@ final class Nodes {
   }
 
   boolean isCurrent(Connection connection) {
-    return isAlive(connection) && connection.news.orElseThrow().appliedRound() >= requiredRound;
+    return isAlive(connection) && keepsPace(connection.news.orElseThrow());
+  }
+
+  /**
+   * Nodes that replay their logs together keep pace with each other, yet have no version that is
+   * still alive. Calls would only wait in their shards, and slow the replay down.
+   */
+  private boolean keepsPace(Message.News news) {
+    return news.appliedRound() >= requiredRound
+        && (news.hasAllData() || news.appliedRound() >= Rounds.oldestAlive(committed.round()));
   }
 
   boolean isInOwnZone(Connection connection) {
