@@ -146,6 +146,7 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 - [Account once](account-once.md): one account for a connection, and one fair scheduler for a loop
 - [Failures at the peak](failures-at-the-peak.md): what made them last, and lulls in a flood
 - [The return of a store node](the-return-of-a-store-node.md): what a killed leader and a replay cost
+- [Failures at full size](failures-at-full-size.md): what each fault costs, and reads that slowed a replay
 - [A turn's reads are one batch](reads-in-one-batch.md), and each is executed once
 - [Greedy clients](greedy-clients.md): one budget for memory, and a loop apart for large requests
 - [Scans with a limit in bytes](byte-limits.md), so that a read is weighed before it is made

@@ -26,6 +26,8 @@ Where a flood began on a quiet cluster, the old target was low too, and the neig
 
 ## At full size
 
+[Later runs](failures-at-full-size.md) replace these figures for a killed leader, server and store.
+
 This is **one run** of `2743cf93` on 32 cores, with four servers, 60,000 sessions and a million nodes. The host took up to three cores during it. The peak was 107,383 writes a second, 75,169 were offered, and the usual p99 was 36 ms. No answer was wrong.
 
 | Fault | Back after, s | Goal, s | What we know of a miss |

@@ -7,7 +7,7 @@
 [Two misses at the peak](failures-at-the-peak.md) were not traced: 30 s of slow requests around a killed leader, and some 8 s without service after all store nodes had been killed and had a leader again.
 
 We put counters into the store and its client, and ran `bin/measure signalbox faults` with three store nodes of two shards, two servers, 6,000 sessions, 500,000 znodes and 14,000 writes a second. That is 6.4 MB of log a second.
-**All of it shared six cores of a crowded machine, and each fault ran once on a side.** So the counts mean more than the times. Nothing here has been run at full size.
+**All of it shared six cores of a crowded machine, and each fault ran once on a side.** So the counts mean more than the times. [A later entry](failures-at-full-size.md) has the runs at full size.
 
 ## A leader is killed
 
