@@ -42,7 +42,7 @@ Over half of the machine now goes on the clients' sockets and the generator. Thr
 
 ## The stream
 
-Each is one run at 45,000 writes a second, and began before the 3 million znodes were created. So neither shows a steady state, and **both miss the goal of a second.** We have not traced them.
+Each is one run at 45,000 writes a second, and began before the 3 million znodes were created. So neither shows a steady state, and **both miss the goal of a second.** They were [traced later](keeping-up.md).
 
 | | Lag, s | Servers' CPU | Store's CPU |
 |---|---|---|---|
