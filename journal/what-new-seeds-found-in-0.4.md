@@ -12,6 +12,26 @@
 | 4100499 on 56850360: a store node stopped, and called a sound file corrupt | The only holder of the data restarted with a long log. A new member had the broadcast groups at a later round, so the node gave its own up to copy them, which an only holder takes for damage. | It replays (`GrowingFromOneNodeTest`). |
 | 4200668 on 26c166cc: five copies never came | The store rightly refused to put three of them in one zone. The simulated operator asked again for ever. | It adds a node, as the refusal advises, if by its own count the zones lack room. The change must still end. |
 
+## What still fails
+
+None of these lost a write or gave a wrong answer. The checks are unchanged.
+
+| Seed | Cause |
+|---|---|
+| 4300519 on 3536221c and 4502864 on d7dd4012: ephemerals about a second late | Syncs of 419 and 356 ms, and sessions with too many nodes for a step, which those seeds shrink to a dozen. The checker allows three commits, and the guide more for many nodes. |
+| 4500000 with `--pile-ups`, and 931040 with both options, on d7dd4012: Go waited for its third ping | Its list ended in a short piece. But the watches that it had not named could have filled another, so `ListEnd` took it for the rest of an old list. A piece has 160 bytes there, and 128 kB in life. The checker allows 10 s. |
+| The store's `CRASH_BESIDE_A_DEAD_NODE` with 5004, on 56850360: a commit acknowledged without a quorum | It was sent 2 ms before the quorum was killed, and has the next version after the last one that was answered before. Its answer took 555 ms, and the test allows 500. The history keeps every rule. |
+
+| Code | The simulator's new seeds | Failed |
+|---|---|---|
+| 56850360 | About 1,000 from 4100000, and 100 from 4110000 | 3 |
+| 26c166cc | About 1,100 from 4200000. From here on three in ten had one or both options. | 1 |
+| 3536221c | About 1,300 from 4300000 | 3. Like 4300295, 4300979 passes once the larger table is switched on. |
+| 611a543c | About 3,370 from 4400000 | 0 |
+| d7dd4012 | About 5,030 from 4500000 | 2 |
+
+The store's seeds 5000 to 5019 and its fixed cases made 1,139 runs, with that one failure. Over 500 from seed 6000 passed on d7dd4012. Each takes about 8 s of a core. No node stayed behind in any run.
+
 ## A ring that has turned
 
 | Option | Verdict |
