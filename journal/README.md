@@ -129,6 +129,7 @@ The third round only [fixed bugs](#the-bugs-of-version-02), and left 43 known is
 - [Stopping a node](stopping-a-node.md) without the cost of a crash
 - [The launcher](launcher.md): when it builds, and how much heap a node takes
 - [A gate that answers in minutes](a-gate-in-minutes.md), and [planted defects that outlast a rewrite](defects-that-outlast-a-rewrite.md)
+- [Following the runbooks](following-the-runbooks.md) without having seen the code
 - [A second reading of the changed tests](a-second-reading-of-the-changed-tests.md), and why some are skipped
 - [A cluster on one machine](local-cluster.md): finding its nodes, and cutting one off without root
 
