@@ -52,3 +52,27 @@ Where reading left a doubt, we ran the old assertion on the new code, or broke t
 
 - That ten seconds of backlog on the derived store were a fault of the queue. The model's transactions held only 32 creates, so the new case uses the latency model.
 - That a create there waits for four commits, and then for those and a read. Its session asks again sooner, so it may wait for a batch before its own: eight commits.
+
+## The last changes before 0.4
+
+Another model, which had written none of them, read the changes from `56850360` to `95a7711d`. A verdict rests on reading, unless it names a run.
+
+| Test | Verdict |
+|---|---|
+| `OneVoiceTest`, two upgrades | **Weaker, and mended.** The store had already raised itself to 0.3, so their own raise did nothing. They now go from 0.3 to 0.4. We made nodes stop checking each other's numbers after that raise: six cases fail, where none did. Nobody sleeps through the store's own raise from 0.2, but `Incarnations` looks at no format. |
+| `Client.must`, a multi | **Weaker, and mended.** It no longer minded `BADARGUMENTS` in the first step. It has never minded a step's other errors. To refuse those too failed one test of 19 classes, in `PersistentWatchTest`. |
+| The simulator's `Resizing` | **Weaker, and mended.** Without zones, the operator's own count always agreed that a zone was crowded. With zones the change is right. |
+| `RebalancingTest` | As strict. Voters no longer change in the format of 0.2. Its successor pins the same last two steps, and one from two voters to three. |
+| `ReadIndexTest` | As strict: the same answers, in the only form that still counts. |
+| `InheritedTtlTest` | As strict. It makes by hand the state that an old loader left, and keeps its 118 s. |
+| `BeatTest` | As strict. Two in 80 are five in 200, so it still pins the midpoint exactly. |
+| `ResolverTest` | As strict. Its hashes still collide. The case of hot hashes failed when we gave each write a new place. |
+| `ForcedSkipTest`, `OneSyncTest` | They too begin in the format of 0.2, and are now raised at once. What they test does not differ between that and 0.3. |
+| `CrashMarkTest`, `ShardTest`, `ReleasesTest`, `RosterTest`, `QuotaTest` | The same assertions. |
+| `StoredBytesTest` | One value grew, which no release has written. |
+| The checker's abstention | An unfinished history exits with 3 where it might have with 1, but never with 0. The system tests take their own verdict, which does not abstain. |
+| `Simulation` | Its two queues give tasks in the old order. |
+| Five planted defects | Each plants the same fault, and must still fail an assertion. |
+
+**One promise is narrower.** After a drain, each event comes once only to a client that is [back within 3 s](a-close-needs-a-prompt-return.md). In return, fewer proxies can lose events.
+And names that go back after a second restore have left the known issues without a fix. They are a stated limit.

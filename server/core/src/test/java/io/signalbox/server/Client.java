@@ -344,8 +344,14 @@ final class Client {
 
   /** Makes calls that must succeed. */
   void must(Op... ops) {
-    for (int xid : Arrays.stream(ops).mapToInt(this::send).toArray()) {
-      assertThat(reply(xid).error).isEqualTo(ErrorCode.OK);
+    int[] sent = Arrays.stream(ops).mapToInt(this::send).toArray();
+    for (int i = 0; i < ops.length; i++) {
+      Frame reply = reply(sent[i]);
+      assertThat(reply.error).isEqualTo(ErrorCode.OK);
+      if (ops[i].code() == OpCode.MULTI) {
+        int firstStep = reply.read(new MultiHeader()).getErr();
+        assertThat(firstStep).isNotEqualTo(ErrorCode.BAD_ARGUMENTS.code());
+      }
     }
   }
 

@@ -104,7 +104,7 @@ class OneVoiceTest {
     assertThatTheyNeitherReadNorWrite();
   }
 
-  /** Nobody knew the number of either, and each restart draws the original another. */
+  /** Each restart draws the original a higher number. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
   void norDoesOneThatSleptThroughTheUpgrade(int restarts) {
@@ -114,11 +114,12 @@ class OneVoiceTest {
     processes.get(host(original)).pause();
     startSecond(Second.COPY_UNDER_THE_SAME_NAME);
     story.letPass(5000);
+    assertThat(story.view().layout().format()).isEqualTo(Release.FORMAT_0_3);
     redirected.add("upgrader");
     new StoreOperator(story.client.loop(), networkOf("upgrader"), "test", cluster.seeds)
-        .raiseFormat(Release.FORMAT_0_3, _ -> {});
+        .raiseFormat(Release.FORMAT_0_4, _ -> {});
     story.letPass(3000);
-    assertThat(story.view().layout().format()).isEqualTo(Release.FORMAT_0_3);
+    assertThat(story.view().layout().format()).isEqualTo(Release.FORMAT_0_4);
     writeWithoutOneVoter();
     wakeBesideTheVoterThatLags();
 
@@ -130,10 +131,11 @@ class OneVoiceTest {
     story.foundInTheFormatOf02();
     begin(true);
     int term = story.view().leadersLog().term();
-    story.raiseFormat(Release.FORMAT_0_3);
+    assertThat(story.view().layout().format()).isEqualTo(Release.FORMAT_0_3);
+    story.raiseFormat(Release.FORMAT_0_4);
     story.write(50);
 
-    assertThat(story.view().layout().format()).isEqualTo(Release.FORMAT_0_3);
+    assertThat(story.view().layout().format()).isEqualTo(Release.FORMAT_0_4);
     assertThat(story.view().leadersLog().term()).isEqualTo(term);
     story.assertNothingLost();
   }

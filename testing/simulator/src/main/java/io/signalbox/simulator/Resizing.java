@@ -113,7 +113,8 @@ final class Resizing {
         store.machines().stream()
             .collect(
                 Collectors.groupingBy(it -> world.shape().zoneOf(it.name), Collectors.counting()));
-    return byZone.values().stream().mapToLong(it -> Math.min(it, 2)).sum() < 5
+    return world.shape().zones() > 0
+        && byZone.values().stream().mapToLong(it -> Math.min(it, 2)).sum() < 5
         && status
             .view()
             .flatMap(it -> it.objectionToCopies(wantedCopies))
