@@ -113,6 +113,7 @@ The third round only [fixed bugs](#the-bugs-of-version-02), and left 43 known is
 - [Checking the promises after the fourth round](fault-check-of-the-fourth-round.md), with large values, slow readers and an upgrade from 0.3
 - [Trying to break the new servers](breaking-the-new-servers.md), with an exact model, stock clients and a second reading of the changed tests
 - [Trying to break the shared receipt](breaking-the-shared-receipt.md), with commits in doubt, evictions, and busy clients on slow disks
+- [Checking the promises before the release of 0.4](checking-the-promises-of-0.4.md), with bans, an archive and a promotion under faults
 - [The closing review of the store](closing-review-of-the-store.md), which found writes lost while the voters change
 - [Reading the servers once more](closing-review-of-the-layer.md): seven defects that the checkers had passed
 - [Reading the import, the backup and the audit log](closing-review-of-migration.md): TTL nodes that went early, damage that passed, and a logged password
