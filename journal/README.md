@@ -454,6 +454,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [The redesign on separate machines](the-redesign-on-separate-machines.md)
 - [What the redesign gained](what-the-redesign-gained.md): half the CPU, and a third more writes
 - [Twice the rate](twice-the-rate.md): where each goal stands, and where the rest goes
+- [The results of version 0.4](results-of-version-0.4.md): each goal beside its figure
 - [What makes the tail](what-makes-the-tail.md), and why no thread is pinned
 - [Timing many kinds of work](time-wide.md), beside 0.3 and ZooKeeper; TLS goes past Netty, and large nodes are read once
 - [Raising a tree of 0.2 when it is opened](raising-an-old-tree.md)

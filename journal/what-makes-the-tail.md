@@ -6,7 +6,7 @@
 
 Near its top rate the main job's p99 is twice its median, with nine of 32 cores idle. A smaller ratio would raise the rate at no cost in CPU. And at half that rate [a write had become dearer](twice-the-rate.md).
 
-All runs were of `56850360`, with the full main job on an AMD EPYC of 32 cores. **Each figure is one run.**
+The traces were of `56850360`, with the full main job on an AMD EPYC of 32 cores. **Each figure is one run.**
 
 ## Which writes are slow
 
@@ -53,6 +53,17 @@ Whoever got a core stopped waiting, and the others waited more. None is clearly 
 ## Half the rate
 
 At 45,000 writes a second each of sixteen loops hears six quiet clients a millisecond. [The beat](a-longer-beat.md) was at its longest only from ten, and only then do the loops keep step. **It now gets there at four.**
+
+`9518eb9c` took three turns with and without that, on a million znodes. The host stole up to 4.8 cores, so the unchanged generator is the yardstick.
+
+| | Servers' µs | Generator's µs | Their ratio | Write p50, ms |
+|---|---|---|---|---|
+| At 46,000, from ten | 151, 188, 187 | 72, 94, 91 | 2.09, 1.99, 2.06 | 8.3, 21.5, 10.8 |
+| From four | 172, 182, 170 | 91, 88, 88 | 1.89, 2.06, 1.93 | 22.3, 12.2, 10.8 |
+| At 23,000, from ten | 262, 309, 296 | 101, 133, 118 | 2.59, 2.32, 2.51 | 5.9, 10.0, 6.6 |
+| From four | 250, 169, 247 | 124, 86, 123 | 2.02, 1.97, 2.01 | 11.3, 8.6, 9.8 |
+
+**At 46,000, for which we made the change, the gain is within the noise.** At 23,000 it saves a fifth, and adds about 3 ms to the median. We kept it, since a crowd's goal is a p99 of 25 ms.
 
 ## Wrong guesses
 
