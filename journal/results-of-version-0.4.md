@@ -30,3 +30,17 @@ We would next trace the first minute of a fresh cluster, then build a transactio
 ## Small faults that stay
 
 `standby` warns of a takeover at each promotion. `restore` can count one item more than it announced. `bin/plant-defects` has no `--help`.
+
+## The last checks
+
+The first baseline, `d4d98f1`, held 7,500, 10,000 and 10,000 writes a second, in runs of its own.
+
+These ran all at once on `0b8b7efe`, with far more work than cores. **We have not shown that the crowding caused the failures.**
+
+| Check | Result |
+|---|---|
+| Kafka, SolrCloud, a backup of 0.1, the tarball and a clone | Passed |
+| The upgrade from 0.3, its disks, and the data of 0.2 | Each stopped when the driver lost a connection. [They had passed](releasing-0.4.md) on earlier commits. |
+| The reproductions of old bugs | 49 passed before a time limit. Three failed: a rack on slow disks, a lock beside long paths, and a leader that loses large packets. |
+| The tests on FoundationDB | The run failed. |
+| New seeds from 4700000 | 1,000 passed before a time limit |
