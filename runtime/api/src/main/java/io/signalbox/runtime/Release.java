@@ -20,8 +20,11 @@ public record Release(String version, int oldestFormat, int newestFormat) {
   /** Likewise. */
   public static final int FORMAT_0_4 = 4;
 
+  /** Likewise. */
+  public static final int FORMAT_0_5 = 5;
+
   /** CONTRIBUTING.md says how to change a format. */
-  public static final Release CURRENT = new Release("0.4.0", 2, 4);
+  public static final Release CURRENT = new Release("0.5.0", 2, 5);
 
   private static final int MINORS_PER_MAJOR = 100;
 

@@ -33,14 +33,14 @@ class UpgradeTest extends PromisesUnderFaults {
   void confirmingIsRefusedWhileANodeIsOld() {
     assertThat(output())
         .containsPattern(
-            "too early: .*cannot confirm the upgrade to Signalbox 0.5.0: .* runs Signalbox 0.4.0");
+            "too early: .*cannot confirm the upgrade to Signalbox 0.6.0: .* runs Signalbox 0.5.0");
   }
 
   @Test
   void anOldNodeStopsAfterwardsAndSaysWhichVersionsMet() {
     assertThat(output())
         .containsPattern(
-            "too late: .*server-1 stopped: .*format of Signalbox 0.5, which Signalbox 0.4.0 cannot");
+            "too late: .*server-1 stopped: .*format of Signalbox 0.6, which Signalbox 0.5.0 cannot");
   }
 
   @Test
