@@ -22,6 +22,7 @@ import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.StreamPosition;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.tree.PutBack;
 import io.signalbox.wireclient.Op;
@@ -229,7 +230,10 @@ class ChangeStreamTest {
   }
 
   private List<NodeChange> changes() {
-    return new StreamReader(store).read(0, store.look(ReadView::version)).orElseThrow().changes();
+    return new StreamReader(store)
+        .read(StreamPosition.START, StreamPosition.ofVersion(store.look(ReadView::version)))
+        .orElseThrow()
+        .changes();
   }
 
   private static String describe(NodeChange change) {

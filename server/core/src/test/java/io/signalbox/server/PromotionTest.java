@@ -191,7 +191,12 @@ class PromotionTest {
             regions.second.simulation.random(),
             _ -> {});
 
-    assertThat(promotion.afterLosing(Duration.ZERO).leap().counterMargin()).isEqualTo(11_800_000);
+    assertThat(
+            promotion
+                .afterLosing(Duration.ZERO, regions.briefSilence(regions.near()))
+                .leap()
+                .counterMargin())
+        .isEqualTo(11_800_000);
     assertThat(Regions.tree(regions.second).get("/unused")).isEqualTo(tree.get("/unused"));
     regions.second.connect(0).must(create("/queue/", SEQUENTIAL), delete("/queue/0011800000"));
   }
@@ -213,14 +218,15 @@ class PromotionTest {
     var promotion =
         new Promotion(besideTheStandby, regions.clock, regions.second.simulation.random(), regions);
 
-    assertThatThrownBy(() -> promotion.afterLosing(Duration.ZERO))
+    assertThatThrownBy(
+            () -> promotion.afterLosing(Duration.ZERO, regions.briefSilence(besideTheStandby)))
         .hasMessageContaining("it is not down");
     assertThat(regions.admits("clients")).isFalse();
   }
 
   @Test
   void aPrimaryThatComesBackIsStoppedByASecondRun() {
-    regions.promotion().afterLosing(Duration.ZERO);
+    regions.force(Duration.ZERO);
     regions.second.connect(0).must(create("/new", PERSISTENT));
 
     assertThat(regions.promote().isNew()).isFalse();
@@ -233,7 +239,7 @@ class PromotionTest {
   @Test
   void aStandbyThatStillRunsChangesNothingAndCannotStartAgain() {
     old.must(create("/lost", PERSISTENT));
-    regions.promotion().afterLosing(Duration.ZERO);
+    regions.force(Duration.ZERO);
 
     assertThat(Stream.generate(regions::stepPastFailures).limit(10).flatMap(Optional::stream))
         .contains(Standby.End.PROMOTED);
@@ -244,17 +250,7 @@ class PromotionTest {
 
   @Test
   void aStandbyThatStillRunsAwaitsAPromotionHoweverLongThatTakes() {
-    regions.expectStop(0);
-    regions.expectStop(1);
-    var interrupted =
-        new Promotion(
-            regions.near(),
-            regions.clock,
-            regions.second.simulation.random(),
-            _ -> {
-              throw new Regions.Killed();
-            });
-    assertThatThrownBy(() -> interrupted.afterStopping(regions.far()))
+    assertThatThrownBy(() -> regions.promote("The primary is stopped", Regions.KILL))
         .isInstanceOf(Regions.Killed.class);
 
     assertThat(Stream.generate(regions::stepPastFailures).limit(5).flatMap(Optional::stream))
@@ -369,7 +365,7 @@ class PromotionTest {
   private Promotion.Result losePrimary(Duration downFor) {
     regions.primary.server(0).kill();
     regions.primary.server(1).kill();
-    return regions.promotion().afterLosing(downFor);
+    return regions.force(downFor);
   }
 
   private Duration goneAt(String path) {

@@ -2,14 +2,20 @@ package io.signalbox.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.standby.Promotion;
+import io.signalbox.server.standby.Silence;
 import io.signalbox.server.standby.Standby;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Progress;
 import io.signalbox.server.transfer.TransferFailure;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -29,6 +35,10 @@ import java.util.function.Supplier;
  */
 final class Regions implements Standby.Host {
   static final long LEAD = 4_600_000;
+  static final Runnable KILL =
+      () -> {
+        throw new Killed();
+      };
 
   final Rig primary;
   final Rig second;
@@ -37,6 +47,7 @@ final class Regions implements Standby.Host {
   final InstantSource clock;
   long maxBacklogBytes = 100 << 20;
   int bases;
+  boolean mayDiffer;
   Standby standby;
 
   /** How many more answers the commands await before the one that is waiting is killed. */
@@ -80,8 +91,7 @@ final class Regions implements Standby.Host {
   Optional<Standby.End> stepPastFailures() {
     try {
       return standby.step();
-    } catch (TransferFailure failure) {
-      assertThat(failure).hasMessageNotContaining("does not follow");
+    } catch (TransferFailure _) {
       return Optional.empty();
     }
   }
@@ -94,9 +104,50 @@ final class Regions implements Standby.Host {
    * The primary's servers are left running after they have thrown, to show that they do nothing.
    */
   Promotion.Result promote() {
+    return promote("", () -> {});
+  }
+
+  /** The same, with something that happens whenever it tells of a stage. */
+  Promotion.Result promote(String stage, Runnable event) {
     expectStop(0);
     expectStop(1);
-    return promotion().afterStopping(far());
+    return new Promotion(
+            near(),
+            clock,
+            primary.simulation.random(),
+            told -> {
+              if (told.stage().startsWith(stage)) {
+                event.run();
+              }
+            })
+        .afterStopping(far());
+  }
+
+  /** Lets the standby's process run through whatever failures for so long. */
+  void outlast(Duration time) {
+    for (long until = clock.millis() + time.toMillis(); clock.millis() < until; ) {
+      assertThat(stepPastFailures()).isEmpty();
+    }
+  }
+
+  /** Leaves the standby's store as release 0.4 would have. */
+  void forgetStanding() {
+    second.runFor(Duration.ofSeconds(1));
+    Key key = new Key("Gstandby\0c".getBytes(StandardCharsets.UTF_8));
+    var clear =
+        new Transaction(0, List.of(), List.of(), List.of(new Mutation.Clear(key)), 1, true, false);
+    BlockingStore store = near();
+    assertThat(store.<Outcome>await(store.begin((handle, done) -> handle.commit(clear, done))))
+        .isInstanceOf(Outcome.Committed.class);
+  }
+
+  /** A promotion by the operator's word, which listens for some steps of a standby. */
+  Promotion.Result force(Duration downFor) {
+    return promotion().afterLosing(downFor, briefSilence(near()));
+  }
+
+  Silence briefSilence(BlockingStore store) {
+    return new Silence(store, clock, Duration.ofMillis(500), () -> false);
   }
 
   void expectStop(int server) {
@@ -105,7 +156,11 @@ final class Regions implements Standby.Host {
   }
 
   BlockingStore far() {
-    return store(primary, Duration.ofMillis(40));
+    return far(Duration.ofMillis(40));
+  }
+
+  BlockingStore far(Duration delay) {
+    return store(primary, delay);
   }
 
   BlockingStore near() {
@@ -204,6 +259,7 @@ final class Regions implements Standby.Host {
 
   @Override
   public void warn(String warning) {
+    assertThat(mayDiffer || !warning.contains("does not follow")).as(warning).isTrue();
     warnings.add(warning);
   }
 }

@@ -150,7 +150,7 @@ class StandbyTest {
         regions.primary.runFor(ofSeconds(1));
       }
       if (!Regions.tree(regions.second).equals(Regions.tree(regions.primary))) {
-        assertThatThrownBy(() -> regions.promotion().afterLosing(Duration.ZERO))
+        assertThatThrownBy(() -> regions.force(Duration.ZERO))
             .hasMessageMatching(".*(no standby|no whole tree).*");
       }
       regions.start().catchUp();

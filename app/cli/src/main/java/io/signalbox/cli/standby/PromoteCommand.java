@@ -2,27 +2,19 @@ package io.signalbox.cli.standby;
 
 import io.signalbox.cli.archive.Spans;
 import io.signalbox.cli.common.CommandFailure;
-import io.signalbox.cli.config.Configuration;
-import io.signalbox.cli.local.Supervision;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.cli.transfer.LastRestore;
 import io.signalbox.cli.transfer.RaisedItems;
 import io.signalbox.cli.transfer.Report;
 import io.signalbox.cli.transfer.Target;
-import io.signalbox.foundationdb.FoundationDbException;
-import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.standby.Promotion;
-import java.nio.file.Files;
+import io.signalbox.server.standby.Silence;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +27,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "promote",
     description = {
-      "Makes a standby serve. It first stops the primary for good, and so loses nothing.",
+      "Makes a standby serve. It catches up, compares the two trees, and then stops the primary for good, so it loses nothing.",
       "--config or --dir names the standby. If it is interrupted, run it again."
     })
 public final class PromoteCommand implements Runnable {
@@ -89,12 +81,22 @@ public final class PromoteCommand implements Runnable {
       Path location = primary == null ? remembered : primary;
       report.say("Looking for the primary of " + location);
       Promotion.Result result;
-      try (Target source = reach(location, promotion)) {
-        report.say(source == null ? "Going on without the primary" : "Stopping the primary");
-        result =
-            source == null
-                ? promotion.afterLosing(downFor)
-                : promotion.afterStopping(source.blocking());
+      try (var search = new PrimarySearch(location, primary != null, cluster, promotion)) {
+        var silence =
+            new Silence(
+                own.blocking(),
+                InstantSource.system(),
+                Silence.OF_A_LOST_PRIMARY,
+                search::hasFound);
+        boolean seemsDown = isPrimaryDown && (promotion.hasBegun() || silence.holds());
+        Target source =
+            search.await(seemsDown ? BRIEF_PATIENCE : PATIENCE, why -> doWithout(why, promotion));
+        if (source == null) {
+          report.say("Going on without the primary");
+          result = promotion.afterLosing(downFor, silence);
+        } else {
+          result = promotion.afterStopping(source.blocking());
+        }
       }
       if (result.isNew()) {
         new LastRestore(
@@ -106,47 +108,6 @@ public final class PromoteCommand implements Runnable {
       }
       explain(result, report);
     }
-  }
-
-  /** Null if the promotion may do without the primary, and must. */
-  private @Nullable Target reach(Path location, Promotion promotion) {
-    if (primary == null && !Files.exists(location)) {
-      doWithout(location + " is not on this machine: name it with --primary", promotion);
-      return null;
-    }
-    Configuration configuration = StandbyCommand.configurationAt(location);
-    Duration patience = isPrimaryDown ? BRIEF_PATIENCE : PATIENCE;
-    Target source;
-    try {
-      source =
-          CompletableFuture.supplyAsync(
-                  () -> open(configuration), Thread.ofPlatform().daemon()::start)
-              .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
-              .join();
-    } catch (CompletionException failure) {
-      if (!(failure.getCause() instanceof TimeoutException
-          || failure.getCause() instanceof FoundationDbException)) {
-        throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
-      }
-      doWithout(
-          failure.getCause() instanceof FoundationDbException cause
-              ? String.valueOf(cause.getMessage())
-              : "the primary's store has not answered for %d s".formatted(patience.toSeconds()),
-          promotion);
-      return null;
-    }
-    if (promotion.follows(source.blocking())) {
-      return source;
-    }
-    source.close();
-    doWithout(location + " names a cluster that is not this standby's primary", promotion);
-    return null;
-  }
-
-  private Target open(Configuration configuration) {
-    Target target = new Target(configuration, Supervision.toPrimary(cluster.directory()));
-    var _ = target.blocking().look(ReadView::version);
-    return target;
   }
 
   private void doWithout(String why, Promotion promotion) {
@@ -167,11 +128,21 @@ public final class PromoteCommand implements Runnable {
                 : "This cluster had been promoted already")
             + ", with every change through "
             + result.end());
-    report.say(
-        loss.isNothing()
-            ? "Nothing was lost"
-            : "Whatever the primary did after that may be lost: up to %.1f s of writes"
-                .formatted(Math.ceilDiv(loss.millis(), 100) / 10.0));
+    if (!loss.isNothing()) {
+      report.say(
+          "Whatever the primary did after that may be lost: up to %.1f s of writes"
+              .formatted(Math.ceilDiv(loss.millis(), 100) / 10.0));
+    } else if (result.verdict().trust() == StandbyTable.Trust.SOUND) {
+      report.say("Nothing was lost");
+    }
+    switch (result.verdict().trust()) {
+      case SOUND -> {}
+      case UNCHECKED ->
+          Report.warn("release 0.4 has written this standby, and may have skipped earlier writes");
+      case DIFFERS ->
+          Report.warn("earlier writes may be missing too: " + result.verdict().reason());
+      case FORKED -> Report.warn("it had ceased to follow: " + result.verdict().reason());
+    }
     if (result.isNew()) {
       report.say(RaisedItems.describe(result.leap()));
       report.say(

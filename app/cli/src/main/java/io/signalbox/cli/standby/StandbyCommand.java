@@ -9,6 +9,7 @@ import io.signalbox.cli.transfer.LagReport;
 import io.signalbox.cli.transfer.Report;
 import io.signalbox.cli.transfer.Spool;
 import io.signalbox.cli.transfer.Target;
+import io.signalbox.server.standby.Silence;
 import io.signalbox.server.standby.Standby;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Progress;
@@ -98,11 +99,16 @@ public final class StandbyCommand implements Runnable {
                 new SecureRandom(),
                 host);
         standby.start();
-        switch (follow(standby, own, report)) {
+        var pulse = Silence.breakWhileAnswered(source.blocking(), own.blocking());
+        Standby.End end = follow(standby, own, report);
+        pulse.cancel(false);
+        switch (end) {
           case PROMOTED -> report.say("This cluster has been promoted, and is a standby no more");
           case TAKEN_OVER ->
               throw new CommandFailure("another command has taken this standby over");
           case TURNED_OFF -> throw new CommandFailure("the primary has given this standby up");
+          case LEFT_BEHIND ->
+              throw new CommandFailure("this standby cannot follow its primary any more");
         }
       }
     }

@@ -2,6 +2,7 @@ package io.signalbox.server.archive;
 
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.NodeChange;
+import io.signalbox.server.schema.StreamPosition;
 import io.signalbox.server.transfer.TransferFailure;
 import java.io.IOException;
 import java.time.Duration;
@@ -59,6 +60,10 @@ final class ArchiveWriter {
     return segment.end();
   }
 
+  StreamPosition position() {
+    return StreamPosition.ofVersion(end().zxid());
+  }
+
   long stream() {
     return manifest.runs().getLast().stream();
   }
@@ -82,10 +87,11 @@ final class ArchiveWriter {
   }
 
   boolean canGoOnFrom(StreamState state) {
-    return isSound && state.hasAllAfter(stream(), end().zxid());
+    return isSound && state.hasAllAfter(stream(), position());
   }
 
-  void beginRun(long stream, Moment start) throws IOException {
+  void beginRun(long stream, StreamPosition position, long millis) throws IOException {
+    Moment start = new Moment(position.zxid(), millis);
     Manifest before = manifest;
     if (!before.runs().isEmpty()) {
       before = before.endedAt(end());
@@ -98,10 +104,10 @@ final class ArchiveWriter {
     host.say("Archiving every change after " + start);
   }
 
-  void append(List<NodeChange> changes, Moment through) throws IOException {
-    segment = segment.append(folder, changes, through);
+  void append(List<NodeChange> changes, StreamPosition through, long millis) throws IOException {
+    segment = segment.append(folder, changes, new Moment(through.zxid(), millis));
     changesUntilBase -= changes.size();
-    if (copying == null && (through.millis() >= baseDueMillis || changesUntilBase < 0)) {
+    if (copying == null && (millis >= baseDueMillis || changesUntilBase < 0)) {
       beginSegment();
       copying = host.copyBase();
     } else if (copying != null && copying.isDone()) {

@@ -124,16 +124,14 @@ public final class Archiver {
       beginRun();
       return true;
     }
-    long version = look.version();
-    var stretch = reader.read(archive.end().zxid(), version).orElse(null);
+    var stretch = reader.read(archive.position(), look.end()).orElse(null);
     if (stretch == null) {
       return true;
     }
-    boolean hasCaughtUp = stretch.throughZxid() == version;
+    boolean hasCaughtUp = stretch.through().equals(look.end());
     long millis = putTimesInOrder(stretch.changes(), answeredMillis);
     archive.append(
-        stretch.changes(),
-        new Moment(stretch.throughZxid(), hasCaughtUp ? Math.max(millis, askedMillis) : millis));
+        stretch.changes(), stretch.through(), hasCaughtUp ? Math.max(millis, askedMillis) : millis);
     inheritedMaxBytes = hasCaughtUp ? 0 : inheritedMaxBytes;
     readBytes = hasCaughtUp ? look.readers().appendedBytes() : readBytes + stretch.bytes();
 
@@ -143,7 +141,7 @@ public final class Archiver {
           store.beginToTry(
               StreamState::in,
               (state, into) -> {
-                if (isMine(state) && state.hasAllAfter(next.stream(), next.zxid())) {
+                if (isMine(state) && state.hasAllAfter(next.stream(), next.position())) {
                   store.tables().stream().advance(next, state.readers(), into);
                 }
               });
@@ -175,9 +173,9 @@ public final class Archiver {
   }
 
   private Cursor movedToTheEnd(Cursor old) {
-    Moment end = archive.end();
+
     long maxBytes = Math.max(inheritedMaxBytes, host.maxBacklogBytes());
-    return old.moved(id, end.zxid(), end.millis(), readBytes, maxBytes);
+    return old.moved(id, archive.position(), archive.end().millis(), readBytes, maxBytes);
   }
 
   private void beginRun() throws IOException {
@@ -201,7 +199,7 @@ public final class Archiver {
     StreamState look = store.look(StreamState::in);
     readBytes = look.readers().appendedBytes();
     long millis = Math.max(clock.millis(), archive.end().millis());
-    archive.beginRun(cursor.stream(), new Moment(look.version(), millis));
+    archive.beginRun(cursor.stream(), look.end(), millis);
   }
 
   /**

@@ -9,6 +9,7 @@ import io.signalbox.contract.Row;
 import io.signalbox.contract.Store;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.NodeChange;
+import io.signalbox.server.schema.StreamPosition;
 import io.signalbox.server.transfer.BlockingStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,18 +44,23 @@ public final class StreamReader {
   /** A read is as slow as its slowest page, so only a few that will be full share one. */
   private static final int FULL_PAGES_A_READ = 8;
 
+  /** What one transaction changed, and a position at which it was the last. */
+  public record Batch(List<NodeChange> changes, StreamPosition end) {}
+
   /**
-   * All the changes from one zxid through another, which is never inside a transaction.
+   * All the changes from one position through another.
    *
+   * @param batches the same, by their transactions
    * @param bytes what they weigh in the store
    */
-  public record Stretch(List<NodeChange> changes, long throughZxid, long bytes) {}
+  public record Stretch(
+      List<NodeChange> changes, List<Batch> batches, StreamPosition through, long bytes) {}
 
   /** The entries of one transaction. */
   public record Commit(long versionstamp, List<Row> entries) {}
 
   /** A stretch that has yet to be decoded. */
-  public record Fetched(List<Commit> commits, long throughZxid) {}
+  public record Fetched(List<Commit> commits, StreamPosition through) {}
 
   private final BlockingStore store;
   private final ChangeStream stream;
@@ -66,29 +72,30 @@ public final class StreamReader {
   }
 
   /**
-   * The changes after the zxid, through the version unless those are too many. The result is empty
-   * if the store did not answer, or has dropped the stream meanwhile.
+   * The changes after one position, through the other unless those are too many. The result is
+   * empty if the store did not answer, or has dropped the stream meanwhile.
    *
-   * @param version at which the store still has them all
+   * @param end a version at which the store still has them all
    */
-  public Optional<Stretch> read(long afterZxid, long version) {
-    return store.await(fetch(afterZxid, version)).flatMap(this::decode);
+  public Optional<Stretch> read(StreamPosition after, StreamPosition end) {
+    return store.await(fetch(after, end)).flatMap(this::decode);
   }
 
   /** The first half of {@link #read}, which does not wait. Only one may be under way. */
-  public CompletableFuture<Optional<Fetched>> fetch(long afterZxid, long version) {
+  public CompletableFuture<Optional<Fetched>> fetch(StreamPosition after, StreamPosition end) {
     return store.begin(
         (handle, done) -> {
-          if (merge == null || merge.givenThrough != afterZxid || merge.version > version) {
-            merge = new Merge(handle, afterZxid);
+          if (merge == null || !merge.givenThrough.equals(after) || end.isBefore(merge.end)) {
+            merge = new Merge(handle, after);
           }
-          merge.fetch(version, done);
+          merge.fetch(end, done);
         });
   }
 
   /** The second half. */
   public Optional<Stretch> decode(Fetched fetched) {
     List<NodeChange> changes = new ArrayList<>();
+    List<Batch> batches = new ArrayList<>();
     long bytes = 0;
     for (Commit commit : fetched.commits) {
       List<Row> rows = commit.entries;
@@ -101,9 +108,20 @@ public final class StreamReader {
       if (rows.isEmpty()) {
         return Optional.empty();
       }
-      ChangeStream.decode(rows, commit.versionstamp, changes);
+      List<NodeChange> own = new ArrayList<>();
+      ChangeStream.decode(rows, commit.versionstamp, own);
+      changes.addAll(own);
+      int next = batches.size() + 1;
+      batches.add(
+          new Batch(
+              own,
+              next < fetched.commits.size() ? before(fetched.commits.get(next)) : fetched.through));
     }
-    return Optional.of(new Stretch(changes, fetched.throughZxid, bytes));
+    return Optional.of(new Stretch(changes, batches, fetched.through, bytes));
+  }
+
+  private StreamPosition before(Commit commit) {
+    return stream.before(commit.entries.getFirst());
   }
 
   /** Lasts while each fetch begins where the last one ended. */
@@ -114,38 +132,38 @@ public final class StreamReader {
     /** Every transaction after {@link #givenThrough}, and through {@link #mergedThrough}. */
     private final Deque<Commit> merged = new ArrayDeque<>();
 
-    private long givenThrough;
-    private long mergedThrough;
+    private StreamPosition givenThrough;
+    private StreamPosition mergedThrough;
     private long mergedBytes;
 
     /** Of all that it has not given yet. A page that has been asked for counts as full. */
     private long heldBytes;
 
-    private long version;
+    private StreamPosition end = StreamPosition.START;
     private boolean hasFailed;
     private @Nullable Consumer<Optional<Fetched>> waiting;
 
-    Merge(Store handle, long afterZxid) {
+    Merge(Store handle, StreamPosition after) {
       this.handle = handle;
-      this.givenThrough = afterZxid;
-      this.mergedThrough = afterZxid;
+      this.givenThrough = after;
+      this.mergedThrough = after;
       for (int number = 0; number < ChangeStream.STRIPES; number++) {
-        stripes.add(new Stripe(stream.entriesAfter(number, afterZxid), afterZxid));
+        stripes.add(new Stripe(stream.entriesAfter(number, after), after));
       }
     }
 
-    void fetch(long newVersion, Consumer<Optional<Fetched>> done) {
-      version = newVersion;
+    void fetch(StreamPosition newEnd, Consumer<Optional<Fetched>> done) {
+      end = newEnd;
       hasFailed = false;
       waiting = done;
       goOn();
     }
 
     private void goOn() {
-      stripes.sort(Comparator.comparingLong(it -> it.through));
+      stripes.sort(Comparator.comparing(it -> it.through));
       mergeThrough(stripes.getFirst().through);
       boolean isFull = mergedBytes >= STRETCH_BYTES || (!merged.isEmpty() && isStuck());
-      if (waiting != null && (mergedThrough == version || isFull || hasFailed)) {
+      if (waiting != null && (mergedThrough.equals(end) || isFull || hasFailed)) {
         var done = waiting;
         waiting = null;
         done.accept(hasFailed && merged.isEmpty() ? Optional.empty() : Optional.of(take()));
@@ -159,17 +177,18 @@ public final class StreamReader {
       return heldBytes >= MAX_HELD_BYTES && !stripes.getFirst().isAsked;
     }
 
-    private void mergeThrough(long zxid) {
+    private void mergeThrough(StreamPosition position) {
       List<Commit> more = new ArrayList<>();
       for (Stripe stripe : stripes) {
-        while (!stripe.commits.isEmpty() && stripe.commits.getFirst().versionstamp <= zxid) {
+        while (!stripe.commits.isEmpty()
+            && stripe.commits.getFirst().versionstamp <= position.zxid()) {
           more.add(stripe.commits.removeFirst());
           mergedBytes += ChangeStream.weightBytes(more.getLast().entries);
         }
       }
       more.sort(Comparator.comparingLong(Commit::versionstamp));
       merged.addAll(more);
-      mergedThrough = zxid;
+      mergedThrough = position;
     }
 
     private Fetched take() {
@@ -183,7 +202,7 @@ public final class StreamReader {
         boolean isParcel = ChangeStream.parcelOf(entries.getFirst()).isPresent();
         bytes += isParcel ? Limits.MAX_TRANSACTION_BYTES : weightBytes;
       }
-      givenThrough = merged.isEmpty() ? mergedThrough : merged.getFirst().versionstamp - 1;
+      givenThrough = merged.isEmpty() ? mergedThrough : before(merged.getFirst());
       return new Fetched(commits, givenThrough);
     }
 
@@ -192,9 +211,9 @@ public final class StreamReader {
       List<Stripe> level = new ArrayList<>();
       List<Stripe> behind = new ArrayList<>();
       for (Stripe stripe : stripes) {
-        boolean isAwaited = waiting != null && stripe.through == mergedThrough;
+        boolean isAwaited = waiting != null && stripe.through.equals(mergedThrough);
         if (!stripe.isAsked
-            && stripe.through < version
+            && stripe.through.isBefore(end)
             && (heldBytes < MAX_HELD_BYTES || isAwaited)) {
           stripe.isAsked = true;
           heldBytes += PAGE_BYTES;
@@ -208,9 +227,9 @@ public final class StreamReader {
     }
 
     private void ask(List<Stripe> some) {
-      long at = version;
+      StreamPosition at = end;
       handle.read(
-          at,
+          at.zxid(),
           some.stream().map(Stripe::nextPage).toList(),
           result -> {
             for (int i = 0; i < some.size(); i++) {
@@ -222,7 +241,7 @@ public final class StreamReader {
               }
             }
             // An earlier fetch's version may just have become too old.
-            hasFailed |= at == version && !(result instanceof ReadResult.Found);
+            hasFailed |= at.equals(end) && !(result instanceof ReadResult.Found);
             goOn();
           });
     }
@@ -234,32 +253,32 @@ public final class StreamReader {
 
     private Range rest;
 
-    /** All its entries through this zxid have been read. */
-    private long through;
+    /** All its entries through this have been read. */
+    private StreamPosition through;
 
     private boolean hasMore;
     private boolean isAsked;
 
-    Stripe(Range range, long afterZxid) {
+    Stripe(Range range, StreamPosition after) {
       rest = range;
-      through = afterZxid;
+      through = after;
     }
 
     Query nextPage() {
       return new Query.Scan(rest, PAGE_ROWS, PAGE_BYTES);
     }
 
-    void add(Page page, long version) {
+    void add(Page page, StreamPosition end) {
       for (Row row : page.rows()) {
         long versionstamp = stream.versionstampOf(row);
         if (commits.isEmpty() || commits.getLast().versionstamp != versionstamp) {
           commits.add(new Commit(versionstamp, new ArrayList<>(1)));
         }
         commits.getLast().entries.add(row);
-        through = versionstamp - 1;
+        through = stream.before(row);
       }
       hasMore = page.more();
-      through = hasMore ? through : version;
+      through = hasMore ? through : end;
       rest = page.rows().isEmpty() ? rest : rest.after(page.rows().getLast().key());
     }
   }

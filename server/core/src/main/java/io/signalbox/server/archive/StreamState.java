@@ -7,8 +7,10 @@ import io.signalbox.server.schema.ChangeStream.Readers;
 import io.signalbox.server.schema.ChangeStream.Role;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StoredFormat;
+import io.signalbox.server.schema.StreamPosition;
 import io.signalbox.server.transfer.TransferFailure;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** What a store says of its {@link ChangeStream} at one version, to one kind of reader. */
 public record StreamState(Role role, int format, boolean isLoading, Readers readers) {
@@ -28,6 +30,10 @@ public record StreamState(Role role, int format, boolean isLoading, Readers read
 
   public long version() {
     return readers.version();
+  }
+
+  public StreamPosition end() {
+    return readers.end();
   }
 
   public Optional<Cursor> cursor() {
@@ -59,8 +65,23 @@ public record StreamState(Role role, int format, boolean isLoading, Readers read
     return isOn() && cursor().filter(it -> it.stream() == stream).isPresent();
   }
 
-  /** Whether the store has all of that stream's changes after the zxid. */
-  public boolean hasAllAfter(long stream, long zxid) {
-    return records(stream) && cursor().orElseThrow().zxid() <= zxid && zxid <= version();
+  /** Whether the store has all of that stream's changes after the position. */
+  public boolean hasAllAfter(long stream, StreamPosition position) {
+    return records(stream)
+        && !position.isBefore(cursor().orElseThrow().position())
+        && !end().isBefore(position);
+  }
+
+  /**
+   * If the store has gone back behind what a reader has seen of it, as on an old disk, the zxid
+   * through which it surely still has the same changes.
+   *
+   * @param cursorZxid where the reader has seen its cursor
+   */
+  public OptionalLong setBackTo(long stream, StreamPosition reached, long cursorZxid) {
+    Optional<Cursor> own = cursor().filter(it -> it.stream() == stream);
+    return own.isPresent() && (end().isBefore(reached) || own.get().zxid() < cursorZxid)
+        ? OptionalLong.of(own.get().zxid())
+        : OptionalLong.empty();
   }
 }

@@ -7,6 +7,7 @@ import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.StreamPosition;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Progress;
@@ -254,10 +255,10 @@ public final class Undo {
         archive = archive.reopened();
         readArchiveThrough(archived);
       }
-      var stretch = reader.read(position, look.state.version());
+      var stretch = reader.read(StreamPosition.ofVersion(position), look.state.end());
       if (stretch.isPresent()) {
         stretch.get().changes().forEach(plan::apply);
-        position = stretch.get().throughZxid();
+        position = stretch.get().through().zxid();
         giveUp = patienceFromNow();
       }
       if (position == look.state.version()) {

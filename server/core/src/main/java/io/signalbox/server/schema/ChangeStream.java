@@ -86,10 +86,10 @@ public final class ChangeStream {
    *
    * @param stream differs after every break in what it was given
    * @param reader differs for every process that has read it
-   * @param zxid through which the changes are safe with the reader
-   * @param millis the time of that zxid
-   * @param bytes of all that was ever appended, those through that zxid. Until the reader has
-   *     caught up, it may be off by some seconds of writes.
+   * @param position through which the changes are safe with the reader
+   * @param millis the time of that
+   * @param bytes of all that was ever appended, those through there. Until the reader has caught
+   *     up, it may be off by some seconds of writes.
    * @param maxBacklogBytes servers drop the reader once the stream holds more for it
    * @param isDropped whether they have, so that nothing is kept for it
    */
@@ -97,7 +97,7 @@ public final class ChangeStream {
       Role role,
       long stream,
       long reader,
-      long zxid,
+      StreamPosition position,
       long millis,
       long bytes,
       long maxBacklogBytes,
@@ -105,15 +105,21 @@ public final class ChangeStream {
     /** That of a reader which has nothing yet. */
     public static Cursor first(
         Role role, long stream, long reader, long millis, long maxBacklogBytes) {
-      return new Cursor(role, stream, reader, 0, millis, 0, maxBacklogBytes, false);
+      return new Cursor(
+          role, stream, reader, StreamPosition.START, millis, 0, maxBacklogBytes, false);
     }
 
-    public Cursor moved(long byReader, long toZxid, long toMillis, long toBytes, long maxBytes) {
-      return new Cursor(role, stream, byReader, toZxid, toMillis, toBytes, maxBytes, isDropped);
+    public long zxid() {
+      return position.zxid();
+    }
+
+    public Cursor moved(
+        long byReader, StreamPosition to, long toMillis, long toBytes, long maxBytes) {
+      return new Cursor(role, stream, byReader, to, toMillis, toBytes, maxBytes, isDropped);
     }
 
     private Cursor dropped() {
-      return new Cursor(role, stream, reader, zxid, millis, bytes, maxBacklogBytes, true);
+      return new Cursor(role, stream, reader, position, millis, bytes, maxBacklogBytes, true);
     }
   }
 
@@ -126,6 +132,11 @@ public final class ChangeStream {
    * @param appendedBytes the {@linkplain #weightBytes weight} of all entries since its start
    */
   public record Readers(long version, List<Cursor> cursors, long appendedBytes, ParcelFence fence) {
+    /** The end of the stream at that version. */
+    public StreamPosition end() {
+      return new StreamPosition(version);
+    }
+
     public Optional<Cursor> of(Role role) {
       return cursors.stream().filter(it -> it.role == role).findAny();
     }
@@ -244,7 +255,12 @@ public final class ChangeStream {
     } else {
       into.takeTurn(READERS);
       write(
-          first.moved(first.reader, 0, first.millis, readers.appendedBytes, first.maxBacklogBytes),
+          first.moved(
+              first.reader,
+              first.position,
+              first.millis,
+              readers.appendedBytes,
+              first.maxBacklogBytes),
           into);
     }
   }
@@ -257,12 +273,16 @@ public final class ChangeStream {
     }
     // The other only moves on, and one that joins meanwhile needs nothing from before that.
     Optional<Cursor> other = readers.servedBesides(cursor.role);
-    long through = Math.min(cursor.zxid, other.map(Cursor::zxid).orElse(Long.MAX_VALUE));
+    StreamPosition through =
+        other
+            .map(Cursor::position)
+            .filter(it -> it.isBefore(cursor.position))
+            .orElse(cursor.position);
     trim(through, into);
     ParcelFence fence = readers.fence;
     // Only one of them keeps this time, since their clocks may differ.
     if ((other.isEmpty() || cursor.role == Role.ARCHIVER)
-        && through >= fence.versionstamp
+        && through.zxid() >= fence.versionstamp
         && Math.abs(cursor.millis - fence.millis) >= PARCEL_PERIOD.toMillis()) {
       into.add(
           new Mutation.ClearRange(new Range(PARCELS, Keyspace.withId(PARCELS, fence.version))));
@@ -299,28 +319,32 @@ public final class ChangeStream {
   private void release(Role role, Readers readers, TransactionBuilder into) {
     if (readers.servedBesides(role).orElse(null) instanceof Cursor other) {
       into.takeTurn(READERS);
-      trim(other.zxid, into);
+      trim(other.position, into);
     } else {
       discardEntries(into);
       into.add(new Mutation.Set(MARKER, new byte[] {1}));
     }
   }
 
-  private void trim(long throughZxid, TransactionBuilder into) {
+  private void trim(StreamPosition through, TransactionBuilder into) {
     for (Key log : LOGS) {
-      into.add(new Mutation.ClearRange(new Range(log, versionstamps.after(log, throughZxid))));
+      into.add(new Mutation.ClearRange(new Range(log, versionstamps.after(log, through.zxid()))));
     }
   }
 
-  /** A stripe's entries after a zxid that lies inside no transaction. */
-  public Range entriesAfter(int stripe, long zxid) {
+  public Range entriesAfter(int stripe, StreamPosition position) {
     Key log = LOGS.get(stripe);
-    return new Range(versionstamps.after(log, zxid), Range.startingWith(log).end());
+    return new Range(versionstamps.after(log, position.zxid()), Range.startingWith(log).end());
   }
 
   /** The first of the transaction that wrote the entry. */
   public long versionstampOf(Row entry) {
     return versionstamps.get(Keyspace.afterItem(entry.key()));
+  }
+
+  /** Just before the transaction that wrote the entry. */
+  public StreamPosition before(Row entry) {
+    return new StreamPosition(versionstampOf(entry) - 1);
   }
 
   /** Adds to a list the changes in all the entries of one transaction. */
@@ -340,7 +364,7 @@ public final class ChangeStream {
 
   private static void write(Cursor cursor, TransactionBuilder into) {
     ByteBuffer value = ByteBuffer.allocate(6 * Long.BYTES + 1);
-    value.putLong(cursor.stream).putLong(cursor.reader).putLong(cursor.zxid);
+    value.putLong(cursor.stream).putLong(cursor.reader).putLong(cursor.zxid());
     value.putLong(cursor.millis).putLong(cursor.bytes).putLong(cursor.maxBacklogBytes);
     value.put((byte) (cursor.isDropped ? 1 : 0));
     into.dependOn(cursor.role.key());
@@ -353,7 +377,7 @@ public final class ChangeStream {
         role,
         in.getLong(),
         in.getLong(),
-        in.getLong(),
+        new StreamPosition(in.getLong()),
         in.getLong(),
         in.getLong(),
         in.getLong(),

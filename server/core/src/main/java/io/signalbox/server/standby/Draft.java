@@ -2,14 +2,15 @@ package io.signalbox.server.standby;
 
 import static java.util.Objects.requireNonNull;
 
+import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.NodeChange;
-import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Paths;
+import io.signalbox.server.schema.ReapCandidates.Candidate;
+import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.transfer.Leap;
 import io.signalbox.server.transfer.LoadedQuotas;
-import io.signalbox.server.transfer.TransferFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +36,9 @@ final class Draft {
     private Node node = Node.NONE;
     private boolean isListed;
 
+    /** Whether the node that was written is gone, even if another has its path and its czxid. */
+    private boolean wasDeleted;
+
     /** How many parts have it. */
     private int holders;
 
@@ -42,6 +46,12 @@ final class Draft {
 
     Entry(String path) {
       this.path = path;
+    }
+
+    void write(Node next, Tables tables, LoadedQuotas quotas, TransactionBuilder into) {
+      tables.nodes().write(path, written, next, into);
+      quotas.note(path, written, next);
+      written = next;
     }
   }
 
@@ -56,6 +66,7 @@ final class Draft {
     private final List<Entry> targets = new ArrayList<>();
     private final List<Entry> held = new ArrayList<>();
     private final List<Entry> unread = new ArrayList<>();
+    private int applied;
 
     private Part(List<NodeChange> changes) {
       this.changes = changes;
@@ -66,10 +77,6 @@ final class Draft {
           var _ = hold(Paths.parent(change.path()));
         }
       }
-    }
-
-    List<NodeChange> changes() {
-      return changes;
     }
 
     /** The paths whose nodes it must be {@linkplain #take given} first. */
@@ -84,8 +91,9 @@ final class Draft {
       }
     }
 
-    void apply(int index) {
-      Draft.this.apply(changes.get(index), targets.get(index));
+    void applyNext() throws Contradiction {
+      apply(changes.get(applied), targets.get(applied));
+      applied++;
     }
 
     /** All its changes have committed. */
@@ -114,7 +122,7 @@ final class Draft {
     return new Part(changes);
   }
 
-  private void apply(NodeChange change, Entry entry) {
+  private void apply(NodeChange change, Entry entry) throws Contradiction {
     String path = change.path();
     long zxid = change.zxid();
     Node node = node(entry, !(change.effect() instanceof NodeChange.Created), change);
@@ -129,6 +137,10 @@ final class Draft {
         changeChildren(parentOf(path), change, children -> children.plusOne(zxid, false));
       }
       case NodeChange.Deleted _ -> {
+        if (node.children().count() != 0) {
+          throw contradiction(change);
+        }
+        entry.wasDeleted = true;
         put(entry, Node.NONE);
         changeChildren(parentOf(path), change, children -> children.minusOne(zxid));
       }
@@ -155,18 +167,26 @@ final class Draft {
   }
 
   /** Writes what has changed since the last call. */
-  void write(Nodes table, LoadedQuotas quotas, TransactionBuilder into) {
+  void write(Tables tables, LoadedQuotas quotas, TransactionBuilder into) {
     for (Entry entry : changed) {
-      table.write(entry.path, entry.written, entry.node, into);
-      quotas.note(entry.path, entry.written, entry.node);
-      entry.written = entry.node;
+      if (entry.wasDeleted && entry.written.exists()) {
+        Lifespan lifespan = entry.written.identity().lifespan();
+        if (lifespan.isLimited()) {
+          // No reaper runs in a standby, so none would remove it.
+          tables.candidates().remove(Candidate.drafted(entry.path, lifespan), into);
+        }
+        entry.write(Node.NONE, tables, quotas, into);
+      }
+      entry.write(entry.node, tables, quotas, into);
+      entry.wasDeleted = false;
       entry.isListed = false;
     }
     changed.clear();
   }
 
   /** A container's counter stays zero until its first child, and takes its lead then. */
-  private void changeChildren(Entry entry, NodeChange change, UnaryOperator<Node.Children> how) {
+  private void changeChildren(Entry entry, NodeChange change, UnaryOperator<Node.Children> how)
+      throws Contradiction {
     Node before = node(entry, true, change);
     Node after = before.with(how.apply(before.children()));
     put(entry, before.children().created() == 0 ? leading(entry.path, after) : after);
@@ -180,14 +200,17 @@ final class Draft {
     return names == 0 ? node : node.with(node.children().skipping(names, node.pzxid()));
   }
 
-  private static Node node(Entry entry, boolean exists, NodeChange change) {
-    Node node = entry.node;
-    if (node.exists() != exists) {
-      throw new TransferFailure(
-          "the change to %.200s at zxid 0x%x does not follow from what the standby holds"
-              .formatted(change.path(), change.zxid()));
+  private static Node node(Entry entry, boolean exists, NodeChange change) throws Contradiction {
+    if (entry.node.exists() != exists) {
+      throw contradiction(change);
     }
-    return node;
+    return entry.node;
+  }
+
+  private static Contradiction contradiction(NodeChange change) {
+    return new Contradiction(
+        "the change to %.200s at zxid 0x%x does not follow from what the standby holds"
+            .formatted(change.path(), change.zxid()));
   }
 
   private void put(Entry entry, Node node) {

@@ -3,27 +3,39 @@ package io.signalbox.server.standby;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.server.archive.StreamReader;
+import io.signalbox.server.archive.StreamReader.Batch;
 import io.signalbox.server.schema.ChangeStream.Cursor;
+import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.schema.RuleTable;
+import io.signalbox.server.schema.StandbyTable.Source;
+import io.signalbox.server.schema.StandbyTable.State;
+import io.signalbox.server.schema.StreamPosition;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Progress;
 import io.signalbox.server.transfer.TransferFailure;
+import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves changes from the primary's stream to a {@link Replica}. Four stages overlap, so that each
- * step takes one round trip to the primary: learning a version, fetching the changes through it,
- * working out what they make of the nodes, and committing that. After a {@link TransferFailure} it
- * is of no more use.
+ * Moves changes from the primary's stream to a {@link Replica}, and tells the primary which of them
+ * are safe. Four stages overlap, so that each step takes one round trip to the primary: learning a
+ * version, fetching the changes through it, working out what they make of the nodes, and committing
+ * that. After a {@link TransferFailure} it is of no more use.
  */
 final class Follower {
   /** So many of the old owners are asked about in a step, which gets round 60,000 in a minute. */
   private static final int OLD_OWNERS = 256;
+
+  /** The least time between two moves of the cursor. */
+  private static final Duration CURSOR_PERIOD = Duration.ofMillis(150);
 
   /**
    * The primary at a version that is no older than the time.
@@ -36,6 +48,8 @@ final class Follower {
   private final Replica replica;
   private final InstantSource clock;
   private final StreamReader reader;
+  private final long id;
+  private final LongSupplier maxBacklogBytes;
   private CompletableFuture<Look> looking;
 
   /** The changes through the version of {@link #look}. Null unless they have been asked for. */
@@ -51,8 +65,22 @@ final class Follower {
   private long readBytes;
 
   private boolean hasCaughtUp;
+  private Consumer<NodeChange> listener = _ -> {};
+  private CompletableFuture<?> advancing = CompletableFuture.completedFuture(true);
+  private long advancedMillis;
 
-  Follower(BlockingStore primary, Replica replica, InstantSource clock) {
+  /**
+   * @param id as {@link Cursor#reader}
+   * @param maxBacklogBytes gives zero to leave the cursor's limit as it is
+   */
+  Follower(
+      BlockingStore primary,
+      Replica replica,
+      InstantSource clock,
+      long id,
+      LongSupplier maxBacklogBytes) {
+    this.id = id;
+    this.maxBacklogBytes = maxBacklogBytes;
     this.primary = primary;
     this.replica = replica;
     this.clock = clock;
@@ -68,27 +96,63 @@ final class Follower {
     return look.primary;
   }
 
-  long readBytes() {
-    return readBytes;
-  }
-
   /** Whether the last step reached the version that it had aimed for. */
   boolean hasCaughtUp() {
     return hasCaughtUp;
   }
 
   /** Applies some more. Returns false if the primary no longer has what the replica lacks. */
-  boolean step() {
-    if (fetching == null && !fetchAfter(replica.state().zxid())) {
+  boolean step() throws Contradiction {
+    return step(StreamPosition.START, () -> {});
+  }
+
+  /** Applies changes until the replica has all before a position. */
+  void reach(StreamPosition position, Consumer<Progress> progress) throws Contradiction {
+    long leftBytes = look.primary.stream().readers().appendedBytes() - readBytes;
+    for (long firstBytes = readBytes; replica.state().position().isBefore(position); ) {
+      progress.accept(new Progress("Catching up, in bytes", readBytes - firstBytes, leftBytes));
+      require(step());
+    }
+    replica.flush();
+  }
+
+  /**
+   * Goes past a position, and calls the function while the store has the tree of exactly there.
+   *
+   * @param position one that the replica has not passed
+   */
+  <T> T at(StreamPosition position, Supplier<T> read) throws Contradiction {
+    List<T> seen = new ArrayList<>();
+    if (!replica.state().position().isBefore(position)) {
+      require(replica.state().position().equals(position));
+      replica.flush();
+      return read.get();
+    }
+    while (seen.isEmpty()) {
+      require(step(position, () -> seen.add(read.get())));
+    }
+    return seen.getFirst();
+  }
+
+  /** It halts for the task if it comes to that position. */
+  private boolean step(StreamPosition halt, Runnable task) throws Contradiction {
+    long begunMillis = clock.millis();
+    if (fetching == null && !fetchAfter(replica.state().position())) {
       return false;
     }
     Look aim = look;
     Optional<byte[]> itsRules = rules;
     var fetched = primary.await(requireNonNull(fetching)).orElseThrow(Follower::unread);
-    boolean goesOn = fetchAfter(fetched.throughZxid());
+    boolean goesOn = fetchAfter(fetched.through());
     StreamReader.Stretch stretch = reader.decode(fetched).orElseThrow(Follower::unread);
-    long zxid = stretch.throughZxid();
-    hasCaughtUp = zxid == aim.primary.version();
+    stretch.changes().forEach(listener);
+    StreamPosition through = stretch.through();
+    List<Batch> batches = stretch.batches();
+    if (replica.state().position().isBefore(halt) && !through.isBefore(halt)) {
+      batches = batches.subList(applyThrough(halt, batches, aim.millis), batches.size());
+      task.run();
+    }
+    hasCaughtUp = through.equals(aim.primary.stream().end());
     long millis =
         hasCaughtUp
             ? aim.millis
@@ -98,10 +162,18 @@ final class Follower {
     long appendedBytes = aim.primary.stream().readers().appendedBytes();
     readBytes = hasCaughtUp ? appendedBytes : Math.min(appendedBytes, readBytes + stretch.bytes());
     replica.apply(
-        stretch.changes(),
-        replica.state().at(zxid, millis).withTimeout(look.primary.longestTimeoutMillis()),
+        batches,
+        millis,
+        state ->
+            state
+                .at(through, millis)
+                .withTimeout(look.primary.longestTimeoutMillis())
+                .with(
+                    state
+                        .standing()
+                        .withCursorAt(aim.primary.stream().cursor().orElseThrow().zxid())),
         into -> {
-          takeAnswer(zxid);
+          takeAnswer(through.zxid());
           if (hasCaughtUp) {
             itsRules.ifPresent(it -> RuleTable.writeRules(it, into));
             rules = look.rules;
@@ -110,21 +182,59 @@ final class Follower {
     if (asking == null && !replica.owners().timeouts().isEmpty()) {
       asking = askAbout(replica.owners().due(OLD_OWNERS, Replica.PORTION));
     }
+    advanceCursor(begunMillis);
     return goesOn;
+  }
+
+  /** Gives how many of the batches came before the position. */
+  private int applyThrough(StreamPosition halt, List<Batch> batches, long latestMillis)
+      throws Contradiction {
+    List<Batch> before =
+        batches.stream()
+            .takeWhile(it -> it.changes().getFirst().zxid() <= halt.zxid())
+            .map(it -> halt.isBefore(it.end()) ? new Batch(it.changes(), halt) : it)
+            .toList();
+    replica.apply(before, latestMillis, state -> state.at(halt, state.millis()), _ -> {});
+    replica.flush();
+    return before.size();
+  }
+
+  /** The limit under which a backlog grew holds until that has been read. */
+  private void advanceCursor(long nowMillis) {
+    if (!advancing.isDone() || Math.abs(nowMillis - advancedMillis) < CURSOR_PERIOD.toMillis()) {
+      return;
+    }
+    advancedMillis = nowMillis;
+    State durable = replica.durable();
+    long bytes = readBytes;
+    long maxBytes = maxBacklogBytes.getAsLong();
+    boolean keepsLimit = !hasCaughtUp || maxBytes == 0;
+    advancing =
+        primary.beginToTry(
+            PrimaryState::in,
+            (seen, into) -> {
+              if (seen.leadsOnFrom(durable)) {
+                Cursor old = seen.stream().cursor().orElseThrow();
+                long limit = Math.max(maxBytes, keepsLimit ? old.maxBacklogBytes() : 0);
+                primary.tables().stream()
+                    .advance(
+                        old.moved(id, durable.position(), durable.millis(), bytes, limit),
+                        seen.stream().readers(),
+                        into);
+              }
+            });
   }
 
   /**
    * Applies all that is left of a primary that has been stopped, and learns every owner's timeout.
    */
-  void finish(Consumer<Progress> progress) {
-    long leftBytes = look.primary.stream().readers().appendedBytes() - readBytes;
-    for (long firstBytes = readBytes; !hasCaughtUp; ) {
-      progress.accept(
-          new Progress("Applying the last changes, in bytes", readBytes - firstBytes, leftBytes));
-      if (!step()) {
-        throw new TransferFailure("the primary no longer has the changes that this standby lacks");
-      }
-    }
+  void finish(Consumer<NodeChange> told) throws Contradiction {
+    listener = told;
+    PrimaryState last = primary.look(PrimaryState::in);
+    // The rules come only with a step that has caught up.
+    do {
+      require(step());
+    } while (!hasCaughtUp || replica.state().position().isBefore(last.stream().end()));
     for (var asked :
         Replica.portions(List.copyOf(replica.owners().timeouts().keySet())).stream()
             .map(this::askAbout)
@@ -134,13 +244,16 @@ final class Follower {
     replica.flush();
   }
 
-  private boolean fetchAfter(long zxid) {
+  private boolean fetchAfter(StreamPosition position) throws Contradiction {
     fetching = null;
     look = primary.await(looking);
+    look.primary.requireHistoryOf(replica.state());
     rules = look.rules.isPresent() ? look.rules : rules;
     looking = beginToLook(primary, clock.millis(), look.primary.lastOrder());
-    if (look.primary.stream().hasAllAfter(replica.state().source().stream(), zxid)) {
-      fetching = reader.fetch(zxid, look.primary.version());
+    Source source = replica.state().source();
+    if (look.primary.whyNotToFollow(source).isEmpty()
+        && look.primary.stream().hasAllAfter(source.stream(), position)) {
+      fetching = reader.fetch(position, look.primary.stream().end());
     }
     return fetching != null;
   }
@@ -168,6 +281,12 @@ final class Follower {
         replica.owners().take(answer);
         asking = null;
       }
+    }
+  }
+
+  private static void require(boolean goesOn) {
+    if (!goesOn) {
+      throw new TransferFailure("the primary no longer has the changes that this standby lacks");
     }
   }
 

@@ -1,12 +1,10 @@
 package io.signalbox.server.standby;
 
 import io.signalbox.contract.Limits;
-import io.signalbox.contract.Outcome;
 import io.signalbox.server.archive.Moment;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Author;
-import io.signalbox.server.schema.ChangeStream.Cursor;
 import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.NodeChange;
@@ -17,6 +15,8 @@ import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.StandbyTable.Loss;
 import io.signalbox.server.schema.StandbyTable.Phase;
 import io.signalbox.server.schema.StandbyTable.State;
+import io.signalbox.server.schema.StandbyTable.Trust;
+import io.signalbox.server.schema.StandbyTable.Verdict;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.tenants.Eviction;
@@ -32,7 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -46,6 +46,7 @@ public final class Promotion {
    * @param end it has every change of the primary through this
    * @param isNew false if it had been promoted before
    * @param isPrimaryStopped whether the primary is known never to serve again
+   * @param verdict whether the tree may lack earlier writes too
    */
   public record Result(
       Moment end,
@@ -53,18 +54,27 @@ public final class Promotion {
       Leap leap,
       Ancestry ancestry,
       boolean isNew,
-      boolean isPrimaryStopped) {}
+      boolean isPrimaryStopped,
+      Verdict verdict) {}
+
+  /** Brings the tree as far as it will come, and ends the phase in which it follows. */
+  private interface Completion {
+    void run(Replica replica) throws Refusal;
+  }
 
   /** Outlasts a fail-over in either store. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  /** In this time a standby that reaches its primary moves on, even if nothing is written. */
-  private static final Duration SEVERAL_STEPS = Duration.ofMillis(500);
+  private static final String STILL_THERE =
+      "changes still arrive from the primary, so it is not down: run this where 'signalbox standby' runs, and without --primary-is-down";
 
   private final BlockingStore store;
   private final InstantSource clock;
   private final RandomGenerator random;
   private final Consumer<Progress> progress;
+
+  /** The last of its ids. */
+  private long loader = Replica.NOBODY;
 
   public Promotion(
       BlockingStore store,
@@ -101,45 +111,95 @@ public final class Promotion {
     return primary.look(PrimaryState::in).is(state().source());
   }
 
-  /** Stops the primary for good, and loses nothing. */
+  /** Stops the primary for good, once it has checked that nothing is lost. */
   public Result afterStopping(BlockingStore primary) {
-    stop(primary);
-    return promote(
-        true,
-        replica -> {
-          new Follower(primary, replica, clock).finish(progress);
-          // A primary that was itself promoted may still be waiting out a lost lock.
-          return primary.look(Failover::hasEmbargo)
-              ? new Loss(0, longestTimeoutMillis(replica))
-              : Loss.NONE;
-        });
+    State first = state();
+    var handover = new Handover(primary, store, first.source(), clock, random, progress);
+    if (first.phase() != Phase.FOLLOWING) {
+      handover.stopForGood();
+    }
+    try {
+      promote(
+          handover::headway,
+          replica -> {
+            handover.complete(replica);
+            // A primary that was itself promoted may still be waiting out a lost lock.
+            Loss loss =
+                primary.look(Failover::hasEmbargo)
+                    ? new Loss(0, longestTimeoutMillis(replica))
+                    : Loss.NONE;
+            State state = replica.state();
+            replica.commit(
+                state.with(state.standing().judged(Verdict.SOUND)).promoting(loss),
+                this::announceRules);
+          });
+    } catch (Refusal | TransferFailure failure) {
+      String ofPrimary = handover.abandon();
+      throw giveUp(failure, ofPrimary);
+    }
+    // Another run may have promoted it without the primary.
+    if (!state().loss().isNothing()) {
+      handover.stopForGood();
+    }
+    return result(first, true);
   }
 
   /** Goes by the operator's word that the primary has not served for so long, and never will. */
-  public Result afterLosing(Duration downFor) {
+  public Result afterLosing(Duration downFor, Silence silence) {
+    State first = state();
     long wordMillis = clock.millis();
-    State before = state();
-    store.sleep(SEVERAL_STEPS);
-    State after = state();
-    if (after.phase() == Phase.FOLLOWING && after.millis() != before.millis()) {
-      throw new TransferFailure(
-          "changes still arrive from the primary, so it is not down. Nothing was changed: run this"
-              + " where 'signalbox standby' runs");
+    if (first.phase() == Phase.FOLLOWING && !silence.holds()) {
+      throw new TransferFailure(STILL_THERE + ". Nothing was changed");
     }
-    return promote(
-        false,
-        replica -> {
-          State state = replica.state();
-          // The primary was up when the standby last heard from it, whatever the operator says.
-          long silentMillis = Math.max(0, wordMillis - state.millis());
-          long downMillis = Math.min(downFor.toMillis(), silentMillis);
-          Loss loss =
-              new Loss(
-                  Math.max(1, silentMillis - downMillis),
-                  (int) Math.max(0, longestTimeoutMillis(replica) - downMillis));
-          raiseCounters(replica, marginFor(loss) - Draft.LEAD.counterMargin());
-          return loss;
-        });
+    try {
+      promote(
+          _ -> 0,
+          replica -> {
+            if (!silence.holds()) {
+              throw new Refusal(STILL_THERE);
+            }
+            State state = replica.state();
+            // The primary was up when the standby last heard from it, whatever the operator says.
+            long silentMillis = Math.max(0, wordMillis - state.millis());
+            long downMillis = Math.min(downFor.toMillis(), silentMillis);
+            Loss loss =
+                new Loss(
+                    Math.max(1, silentMillis - downMillis),
+                    (int) Math.max(0, longestTimeoutMillis(replica) - downMillis));
+            raiseCounters(replica, marginFor(loss) - Draft.LEAD.counterMargin());
+            if (state.verdict().trust() != Trust.SOUND) {
+              // An ephemeral whose deletion was skipped must still expire.
+              store.forEachNode(node -> replica.owners().note(node.owner()));
+            }
+            replica.commit(
+                replica.state().promoting(loss),
+                into -> {
+                  // A pause from here on outdates the transaction's version.
+                  if (!silence.holds()) {
+                    throw new TransferFailure(STILL_THERE);
+                  }
+                  StandbyTable.dependOnPulse(into);
+                  announceRules(into);
+                });
+          });
+    } catch (Refusal refusal) {
+      throw giveUp(refusal, "The standby was not promoted");
+    } catch (TransferFailure failure) {
+      throw giveUp(failure, "Run 'signalbox promote' again");
+    }
+    return result(first, false);
+  }
+
+  /** After a failure the standby's store may not answer, so its own process takes the lock back. */
+  private TransferFailure giveUp(Exception cause, String outcome) {
+    if (cause instanceof Refusal) {
+      Replica.giveBack(store, loader);
+    }
+    return new TransferFailure(cause.getMessage() + ". " + outcome);
+  }
+
+  private void announceRules(TransactionBuilder into) {
+    RuleTable.announce(store.look(view -> view.get(RuleTable.lastOrder())) + 1, into);
   }
 
   private State state() {
@@ -161,79 +221,34 @@ public final class Promotion {
     }
   }
 
-  private void stop(BlockingStore primary) {
-    // In this order, a standby that is still running cannot seem to be behind its own cursor.
-    long confirmed = primary.look(PrimaryState::in).stream().cursor().map(Cursor::zxid).orElse(0L);
-    State state = state();
-    long stream = state.source().stream();
-    Consumer<PrimaryState> check =
-        seen -> {
-          if (!seen.is(state.source())) {
-            throw new TransferFailure("that is not this standby's primary");
-          } else if (seen.stoppedFor().orElse(stream) != stream) {
-            throw new TransferFailure(
-                "the primary was stopped for another standby, which serves in its place");
-          } else if (state.phase() == Phase.FOLLOWING
-              && (!seen.stream().records(stream)
-                  || seen.version() < state.zxid()
-                  || confirmed > state.zxid())) {
-            throw new TransferFailure(
-                "the primary has not kept the changes that this standby lacks, and was left as it is: run"
-                    + " 'signalbox standby' until it has caught up");
-          }
-        };
-    check.accept(primary.look(PrimaryState::in));
-    if (state.phase() == Phase.FOLLOWING) {
-      // What may be slow, or fail, comes while the primary still serves.
-      store.skipPast(zxidsAbove(state, clock.instant()));
-      if (store
-          .tryToCommit(
-              store.look(ReadView::version), List.of(_ -> TransactionBuilder.probeForRoom()))
-          .contains(Outcome.Aborted.FULL)) {
-        throw new TransferFailure("the standby's store is full, so the primary was left as it is");
-      }
-    }
-    primary.transact(
-        PrimaryState::in,
-        (seen, into) -> {
-          check.accept(seen);
-          if (seen.stoppedFor().isEmpty()) {
-            Failover.stop(stream, into);
-          }
-        });
-  }
-
-  /** The function brings the tree as far as it will come, and says what it may lack. */
-  private Result promote(boolean isPrimaryStopped, Function<Replica, Loss> complete) {
-    boolean isNew = state().phase() != Phase.PROMOTED;
-    long reachedZxid = -1;
+  /** It tries again for as long as the headway rises. */
+  private void promote(ToLongFunction<State> headway, Completion completion) throws Refusal {
+    long reached = -1;
     Instant giveUp = Instant.MAX;
-    for (State state = state(); state.phase() != Phase.PROMOTED; state = state()) {
-      if (state.zxid() > reachedZxid) {
-        reachedZxid = state.zxid();
-        giveUp = clock.instant().plus(PATIENCE);
-      }
+    for (State state = state(); state.phase() != Phase.PROMOTED; ) {
       try {
-        Replica replica =
-            Replica.take(store, random.nextLong(1, Long.MAX_VALUE), (_, now) -> requireWhole(now));
+        loader = Replica.loaderOfPromotion(random);
+        Replica replica = Replica.take(store, loader, (_, now) -> requireWhole(now));
         if (replica.state().phase() == Phase.FOLLOWING) {
-          Loss loss = complete.apply(replica);
-          long lastOrder = store.look(view -> view.get(RuleTable.lastOrder()));
-          replica.commit(
-              replica.state().promoting(loss), into -> RuleTable.announce(lastOrder + 1, into));
+          completion.run(replica);
         }
         open(replica);
+        return;
       } catch (TransferFailure failure) {
-        if (clock.instant().isAfter(giveUp)) {
-          throw new TransferFailure(
-              failure.getMessage()
-                  + (isPrimaryStopped ? ". The primary is stopped" : "")
-                  + ". Run 'signalbox promote' again");
+        state = state();
+        if (headway.applyAsLong(state) > reached) {
+          reached = headway.applyAsLong(state);
+          giveUp = clock.instant().plus(PATIENCE);
+        } else if (state.phase() != Phase.PROMOTED && clock.instant().isAfter(giveUp)) {
+          throw failure;
         }
         // Two promotions take the lock from each other until one has had time to finish.
         store.sleep(Duration.ofMillis(random.nextLong(100, 2000)));
       }
     }
+  }
+
+  private Result result(State first, boolean isPrimaryStopped) {
     if (store.look(Failover::stoppedFor).isPresent()) {
       throw new TransferFailure(
           "this cluster was promoted, but has since been stopped for good, and its own standby serves"
@@ -247,8 +262,9 @@ public final class Promotion {
         state.loss(),
         new Leap(ancestry.branch(), marginFor(state.loss())),
         ancestry,
-        isNew,
-        isPrimaryStopped);
+        first.phase() != Phase.PROMOTED,
+        isPrimaryStopped,
+        state.verdict());
   }
 
   /** Starts the old sessions' clocks, which is after the primary's stop, and lets clients in. */
@@ -336,7 +352,7 @@ public final class Promotion {
         });
     long done = 0;
     for (List<NodeChange> portion : Replica.portions(raises)) {
-      replica.apply(portion, state, _ -> {});
+      replica.applyOwn(portion, state.position());
       done += portion.size();
       progress.accept(new Progress("Raising counters", done, raises.size()));
     }

@@ -3,13 +3,16 @@ package io.signalbox.server.standby;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
+import io.signalbox.server.archive.StreamReader.Batch;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.StandbyTable.State;
+import io.signalbox.server.schema.StandbyTable.Unfinished;
 import io.signalbox.server.schema.StoredFormat;
+import io.signalbox.server.schema.StreamPosition;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.LoadedQuotas;
@@ -22,20 +25,31 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A standby's store, for as long as one holder of its import lock meets no failure.
  *
- * <p>Each transaction takes the tree from one zxid of the primary to another, and says so. It
- * commits only after the one before it, and only while the lock has not changed hands. So whoever
- * takes the lock finds a whole tree, which nothing that is still under way can change. That is also
- * the way on after a {@link TransferFailure}.
+ * <p>Each transaction takes the tree from one position in the stream to another, and says so. It
+ * commits only after the one before it, and only while the lock has not changed hands. A
+ * transaction of the primary that needs several here is stored first, and whoever takes the lock
+ * finishes it. So each holder starts with a whole tree, which nothing that is still under way can
+ * change. That is also the way on after a {@link TransferFailure}.
  */
 final class Replica {
-  /** A transaction is no larger, unless one request of the primary was. */
+  /** A transaction is no larger, unless one of the primary was. */
   private static final int TRANSACTION_BYTES = 900_000;
+
+  /** A heavier one is spread over several. It may take five times its weight, and still fit. */
+  private static final int MAX_WHOLE_BYTES = 2 * TRANSACTION_BYTES;
+
+  private static final int CHUNKS_A_TRANSACTION = 10;
+
+  /** Holds the lock once a promotion has given up, until a standby's process takes it. */
+  static final long NOBODY = -1;
 
   /**
    * While one part is worked out, the one before commits and the next one's nodes are read. This
@@ -57,7 +71,8 @@ final class Replica {
     }
   }
 
-  private record Reading(Draft.Part part, List<CompletableFuture<List<Node>>> portions) {}
+  private record Reading(
+      List<Batch> batches, Draft.Part part, List<CompletableFuture<List<Node>>> portions) {}
 
   private final BlockingStore store;
   private final long loader;
@@ -89,6 +104,13 @@ final class Replica {
     this.state = requireOwn(store.look(Seen::in)).state.orElseThrow();
     this.sent = state;
     this.durable = state;
+    if (state.standing().partlyApplied() > 0) {
+      countQuotas(0);
+      Unfinished whole = store.look(view -> view.get(StandbyTable.unfinished()));
+      applyOwn(
+          whole.changes().subList(state.standing().partlyApplied(), whole.changes().size()),
+          whole.end());
+    }
     countQuotas(state.phase() == StandbyTable.Phase.LOADING ? 0 : Integer.MAX_VALUE);
   }
 
@@ -111,6 +133,24 @@ final class Replica {
           }
         });
     return new Replica(store, loader);
+  }
+
+  /** A standby's process has positive ids, and waits for a holder that has one of these. */
+  static long loaderOfPromotion(RandomGenerator random) {
+    return random.nextLong(Long.MIN_VALUE, NOBODY);
+  }
+
+  /** Lets a standby's process go on at once, if that loader still has the lock. */
+  static void giveBack(BlockingStore store, long loader) {
+    var _ =
+        store.await(
+            store.beginToTry(
+                Seen::in,
+                (seen, into) -> {
+                  if (seen.importLock.loader() == loader) {
+                    store.tables().importLock().takeOver(NOBODY, seen.importLock, into);
+                  }
+                }));
   }
 
   static TransferFailure takenOver() {
@@ -143,26 +183,32 @@ final class Replica {
   /**
    * Sends some changes to the store, and does not wait for the last of them.
    *
-   * @param end the state after them all
+   * @param latestMillis no change is taken to be later
+   * @param end makes the last state from the one after them all
    * @param last adds to the transaction that reaches that state
    */
-  void apply(List<NodeChange> changes, State end, Consumer<TransactionBuilder> last) {
-    int to = endOfPart(changes, 0);
-    Reading next = beginToRead(changes.subList(0, to));
+  void apply(
+      List<Batch> batches,
+      long latestMillis,
+      UnaryOperator<State> end,
+      Consumer<TransactionBuilder> last)
+      throws Contradiction {
+    int to = endOfPart(batches, 0);
+    Reading next = beginToRead(batches.subList(0, to));
     while (next != null) {
       Reading current = next;
       int from = to;
-      to = endOfPart(changes, from);
-      next = to == from ? null : beginToRead(changes.subList(from, to));
+      to = endOfPart(batches, from);
+      next = to == from ? null : beginToRead(batches.subList(from, to));
       List<Node> stored = new ArrayList<>();
       current.portions.forEach(portion -> stored.addAll(store.await(portion)));
       current.part.take(stored);
       var looking = store.beginToLook(Seen::in);
       List<TransactionBuilder> transactions = new ArrayList<>();
-      fold(current.part, end.millis(), transactions);
+      fold(current, latestMillis, transactions);
       TransactionBuilder rest = new TransactionBuilder(false);
       if (next == null) {
-        state = end;
+        state = end.apply(state);
         last.accept(rest);
       }
       transactions.add(finish(rest));
@@ -175,14 +221,45 @@ final class Replica {
     }
   }
 
+  /** Commits changes that are known to follow from this tree, and leaves its time as it is. */
+  void applyOwn(List<NodeChange> changes, StreamPosition end) {
+    long millis = state.millis();
+    try {
+      apply(List.of(new Batch(changes, end)), millis, it -> it.at(end, millis), _ -> {});
+    } catch (Contradiction _) {
+      throw takenOver();
+    }
+    flush();
+  }
+
+  /** Stores what has contradicted the tree. After that this replica is of no more use. */
+  void note(Contradiction contradiction) {
+    flush();
+    store.transact(
+        Seen::in,
+        (seen, into) -> {
+          State stored = requireOwn(seen).state.orElseThrow();
+          store.tables().importLock().dependOn(into);
+          StandbyTable.write(stored.with(stored.standing().judged(contradiction.verdict())), into);
+        });
+  }
+
   private void countQuotas(int maxSteps) {
     quotas = store.countQuotas(maxSteps);
     commitForEach(quotas.counted(), quotas::correct);
   }
 
-  /** Commits a new state with whatever else, and waits for it. */
+  /**
+   * Commits a new state with whatever else, and waits for it. It conflicts with all that has come
+   * since just before {@code more} was called.
+   */
   void commit(State next, Consumer<TransactionBuilder> more) {
-    apply(List.of(), next, more);
+    flush();
+    Seen seen = store.look(Seen::in);
+    TransactionBuilder builder = new TransactionBuilder(false);
+    more.accept(builder);
+    state = next;
+    send(List.of(finish(builder)), CompletableFuture.completedFuture(seen));
     flush();
   }
 
@@ -215,9 +292,12 @@ final class Replica {
     }
   }
 
-  private Reading beginToRead(List<NodeChange> changes) {
+  private Reading beginToRead(List<Batch> batches) {
+    List<NodeChange> changes = new ArrayList<>();
+    batches.forEach(it -> changes.addAll(it.changes()));
     Draft.Part part = draft.newPart(changes);
     return new Reading(
+        batches,
         part,
         portions(part.unread()).stream()
             .map(paths -> store.beginToLook(view -> paths.stream().map(view::node).toList()))
@@ -225,42 +305,77 @@ final class Replica {
   }
 
   /** Applies the changes to the draft, and cuts off a transaction whenever one is full. */
-  private void fold(Draft.Part part, long latestMillis, List<TransactionBuilder> full) {
-    List<NodeChange> changes = part.changes();
+  private void fold(Reading reading, long latestMillis, List<TransactionBuilder> full)
+      throws Contradiction {
     long bytes = 0;
-    for (int from = 0; from < changes.size(); ) {
-      List<NodeChange> request = changes.subList(from, endOfRequest(changes, from));
-      long more = 0;
-      for (NodeChange change : request) {
-        more += weightBytes(change);
-      }
+    for (Batch batch : reading.batches) {
+      long more = batch.changes().stream().mapToLong(Replica::weightBytes).sum();
       if (bytes > 0 && bytes + more > TRANSACTION_BYTES) {
         full.add(finish(new TransactionBuilder(false)));
         bytes = 0;
       }
-      for (NodeChange change : request) {
-        part.apply(from++);
-        if (change.effect() instanceof NodeChange.Created created) {
-          owners.note(created.owner());
+      NodeChange last = batch.changes().getLast();
+      State after =
+          state
+              .at(batch.end(), Math.min(last.millis(), latestMillis))
+              .with(state.standing().changedAt(last.zxid()));
+      if (state.standing().partlyApplied() > 0
+          || (more > MAX_WHOLE_BYTES && batch.changes().size() > 1)) {
+        spread(batch, reading.part, after, full);
+      } else {
+        for (NodeChange change : batch.changes()) {
+          applyNext(change, reading.part);
         }
+        state = after;
+        bytes += more;
       }
-      state =
-          state.at(request.getLast().zxid(), Math.min(request.getLast().millis(), latestMillis));
-      bytes += more;
     }
   }
 
-  private static int endOfPart(List<NodeChange> changes, int from) {
-    return changes.size() - from <= PART_CHANGES
-        ? changes.size()
-        : endOfRequest(changes, from + PART_CHANGES - 1);
+  /** Once the changes are stored, even a full store takes the rest, or it could not be promoted. */
+  private void spread(Batch batch, Draft.Part part, State after, List<TransactionBuilder> full)
+      throws Contradiction {
+    int applied = state.standing().partlyApplied();
+    if (applied == 0) {
+      var writes = StandbyTable.writesOf(new Unfinished(batch.changes(), batch.end()));
+      for (var some :
+          writes.stream().gather(Gatherers.windowFixed(CHUNKS_A_TRANSACTION)).toList()) {
+        TransactionBuilder builder = new TransactionBuilder(false);
+        some.forEach(write -> write.accept(builder));
+        builder.grow();
+        full.add(finish(builder));
+      }
+    }
+    int first = full.size();
+    long bytes = 0;
+    for (NodeChange change : batch.changes()) {
+      if (bytes > 0 && bytes + weightBytes(change) > TRANSACTION_BYTES) {
+        state = state.with(state.standing().partly(applied));
+        full.add(finish(new TransactionBuilder(false)));
+        bytes = 0;
+      }
+      applyNext(change, part);
+      applied++;
+      bytes += weightBytes(change);
+    }
+    state = after;
+    TransactionBuilder last = new TransactionBuilder(false);
+    StandbyTable.forgetUnfinished(last);
+    full.add(finish(last));
+    full.subList(first, full.size()).forEach(TransactionBuilder::excuseGrowth);
   }
 
-  /** The steps of a multi share a zxid. */
-  private static int endOfRequest(List<NodeChange> changes, int from) {
-    int to = from + 1;
-    while (to < changes.size() && changes.get(to).zxid() == changes.get(from).zxid()) {
-      to++;
+  private void applyNext(NodeChange change, Draft.Part part) throws Contradiction {
+    part.applyNext();
+    if (change.effect() instanceof NodeChange.Created created) {
+      owners.note(created.owner());
+    }
+  }
+
+  private static int endOfPart(List<Batch> batches, int from) {
+    int to = from;
+    for (int changes = 0; to < batches.size() && changes < PART_CHANGES; to++) {
+      changes += batches.get(to).changes().size();
     }
     return to;
   }
@@ -276,7 +391,7 @@ final class Replica {
   }
 
   private TransactionBuilder finish(TransactionBuilder builder) {
-    draft.write(store.tables().nodes(), quotas, builder);
+    draft.write(store.tables(), quotas, builder);
     quotas.write(builder);
     owners.write(builder);
     StandbyTable.write(state, builder);

@@ -15,8 +15,12 @@ import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.StandbyTable.Loss;
 import io.signalbox.server.schema.StandbyTable.Phase;
 import io.signalbox.server.schema.StandbyTable.Source;
+import io.signalbox.server.schema.StandbyTable.Standing;
 import io.signalbox.server.schema.StandbyTable.State;
+import io.signalbox.server.schema.StandbyTable.Trust;
 import io.signalbox.server.schema.StoredFormat;
+import io.signalbox.server.schema.StreamPosition;
+import io.signalbox.server.schema.TentativeStop;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BlockingStore;
@@ -34,7 +38,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -48,9 +51,6 @@ import org.jspecify.annotations.Nullable;
 public final class Standby {
   /** The least time between two steps, once it has caught up. */
   private static final Duration PERIOD = Duration.ofMillis(50);
-
-  /** The least time between two moves of the cursor. */
-  private static final Duration CURSOR_PERIOD = Duration.ofMillis(150);
 
   /** A {@link Backup} of the primary, whose items can be read more than once. */
   public interface Base extends Iterable<Item>, AutoCloseable {
@@ -69,7 +69,9 @@ public final class Standby {
   public enum End {
     PROMOTED,
     TAKEN_OVER,
-    TURNED_OFF
+    TURNED_OFF,
+    /** The primary has another history now, or has moved. It has warned of which. */
+    LEFT_BEHIND
   }
 
   private final BlockingStore primary;
@@ -89,8 +91,11 @@ public final class Standby {
   private record Run(Replica replica, Follower follower) {}
 
   private Moment end = new Moment(0, 0);
-  private CompletableFuture<?> advancing = CompletableFuture.completedFuture(true);
-  private long advancedMillis;
+
+  /**
+   * A promotion that shows no life for so long loses the lock. It doubles, for one that is slow.
+   */
+  private long promotionSeconds = 10;
 
   /**
    * @param location where the primary's configuration is, for a promotion to find
@@ -111,12 +116,18 @@ public final class Standby {
     this.reader = random.nextLong();
   }
 
-  /** Makes a primary forget its standby. */
+  /**
+   * Makes a primary forget its standby, and any promotion that has not come far enough to serve.
+   */
   public static void turnOff(BlockingStore primary) {
     primary.transact(
         PrimaryState::in,
         (state, into) -> {
-          requireServing(state);
+          if (state.tentativeStop().isPresent()) {
+            TentativeStop.takeBack(into);
+          } else {
+            requireServing(state);
+          }
           if (state.stream().cursor().isPresent()) {
             primary.tables().stream().leave(Role.STANDBY, state.stream().readers(), into);
             Failover.forgetLongestTimeout(into);
@@ -131,6 +142,9 @@ public final class Standby {
   public void start() {
     Occupancy own = store.look(Occupancy::of);
     own.standby().ifPresent(Standby::requireUnpromoted);
+    if (own.standby().orElse(null) instanceof State it && it.verdict().trust() == Trust.FORKED) {
+      throw new TransferFailure(it.verdict().advice().orElseThrow());
+    }
     if (store.look(Failover::stoppedFor).isPresent()) {
       throw new TransferFailure(
           "this store was stopped for good by a promotion: give the standby a new, empty one");
@@ -156,7 +170,7 @@ public final class Standby {
     end = new Moment(state.zxid(), state.millis());
     if (state.phase() == Phase.FOLLOWING && primary.look(PrimaryState::in).leadsOnFrom(state)) {
       host.say("Going on from " + end);
-    } else {
+    } else if (seen.stream().cursor().isEmpty()) {
       join(state);
     }
   }
@@ -172,16 +186,17 @@ public final class Standby {
       return resume();
     }
     long begunMillis = clock.millis();
-    if (!current.follower.step()) {
-      current.replica.flush();
+    try {
+      if (!current.follower.step()) {
+        current.replica.flush();
+        return Optional.empty();
+      }
+    } catch (Contradiction contradiction) {
+      current.replica.note(contradiction);
       return Optional.empty();
     }
     State durable = current.replica.durable();
     end = new Moment(durable.zxid(), durable.millis());
-    if (advancing.isDone() && Math.abs(begunMillis - advancedMillis) >= CURSOR_PERIOD.toMillis()) {
-      advancedMillis = begunMillis;
-      advance(durable, current.follower.readBytes(), current.follower.hasCaughtUp());
-    }
     if (current.follower.hasCaughtUp()) {
       long restMillis = begunMillis + PERIOD.toMillis() - clock.millis();
       if (restMillis > 0) {
@@ -198,48 +213,100 @@ public final class Standby {
   }
 
   private Optional<End> resume() {
-    long holder = store.look(view -> view.get(view.tables().importLock().state())).loader();
-    if (!loaders.contains(holder)) {
-      if (awaitPromotion()) {
-        return Optional.of(End.PROMOTED);
-      }
-      // If it ended now and were started again, it would take the lock from the promotion.
-      boolean isPromoting = primary.look(Failover::stoppedFor).isPresent();
-      return isPromoting ? Optional.empty() : Optional.of(End.TAKEN_OVER);
+    long holder = holder();
+    if (store.look(StandbyTable::state).filter(Standby::isPromoted).isPresent()) {
+      return Optional.of(End.PROMOTED);
+    } else if (holder != Replica.NOBODY && !loaders.contains(holder)) {
+      return awaitPromotion(holder);
     }
     Replica replica =
         take(
-            (loader, _) -> {
-              if (!loaders.contains(loader)) {
+            (loader, now) -> {
+              if (isPromoted(now) || (loader != Replica.NOBODY && !loaders.contains(loader))) {
                 throw Replica.takenOver();
               }
             });
+    try {
+      return resume(replica);
+    } catch (Contradiction contradiction) {
+      replica.note(contradiction);
+      return Optional.empty();
+    }
+  }
+
+  private Optional<End> resume(Replica replica) throws Contradiction {
     State state = replica.state();
-    Follower follower = new Follower(primary, replica, clock);
+    Source source = state.source();
+    Trust trust = state.verdict().trust();
+    if (trust == Trust.FORKED) {
+      return leaveOff(state.verdict().advice().orElseThrow());
+    }
+    Follower follower = new Follower(primary, replica, clock, reader, host::maxBacklogBytes);
     PrimaryState seen = follower.primary();
-    if (seen.stream().cursor().isEmpty() || seen.hasStandbyBesides(state.source())) {
+    if (state.phase() == Phase.FOLLOWING && trust != Trust.DIFFERS) {
+      seen.requireHistoryOf(state);
+    }
+    if (seen.stream().cursor().isEmpty() || seen.hasStandbyBesides(source)) {
       return Optional.of(End.TURNED_OFF);
-    } else if (state.phase() == Phase.FOLLOWING && seen.leadsOnFrom(state)) {
-      Source source = state.source();
+    } else if (seen.whyNotToFollow(source).orElse(null) instanceof String objection) {
+      return leaveOff(objection);
+    } else if (state.phase() != Phase.FOLLOWING) {
+      loadBase(replica);
+    } else if (trust == Trust.SOUND && seen.leadsOnFrom(state)) {
       if (!source.location().equals(location)) {
         replica.commit(state.of(new Source(source.ancestry(), source.stream(), location)), _ -> {});
       }
       run = new Run(replica, follower);
     } else {
+      host.warn(whyToCopy(state) + ", so the tree is copied again");
       loadBase(replica);
     }
     return Optional.empty();
   }
 
-  /** A promotion takes the lock a little before it says so. */
-  private boolean awaitPromotion() {
-    for (int second = 0; second < 10; second++) {
+  private String whyToCopy(State state) {
+    return switch (state.verdict().trust()) {
+      case SOUND -> "the primary has not kept the changes after " + end;
+      case UNCHECKED -> "release 0.4 has written this standby, and may have skipped writes";
+      case DIFFERS, FORKED -> state.verdict().reason();
+    };
+  }
+
+  private Optional<End> leaveOff(String why) {
+    host.warn(why);
+    return Optional.of(End.LEFT_BEHIND);
+  }
+
+  private long holder() {
+    return store.look(view -> view.get(view.tables().importLock().state())).loader();
+  }
+
+  /**
+   * If it ended during a promotion and were started again, it would take the lock from that. So it
+   * waits, and goes on itself if that gives up or dies while the primary serves.
+   */
+  private Optional<End> awaitPromotion(long holder) {
+    Optional<State> before = store.look(StandbyTable::state);
+    for (long second = 0; second < promotionSeconds; second++) {
       if (store.look(StandbyTable::state).filter(Standby::isPromoted).isPresent()) {
-        return true;
+        return Optional.of(End.PROMOTED);
+      } else if (holder() != holder) {
+        return Optional.empty();
       }
       store.sleep(Duration.ofSeconds(1));
     }
-    return false;
+    if (primary.look(Failover::stoppedFor).isPresent()) {
+      return Optional.empty();
+    } else if (holder >= 0) {
+      return Optional.of(End.TAKEN_OVER);
+    } else if (store.look(StandbyTable::state).equals(before)) {
+      host.warn(
+          "a promotion has shown no life for %d s, so this standby follows on"
+              .formatted(promotionSeconds));
+      promotionSeconds *= 2;
+      Replica.giveBack(store, holder);
+    }
+    return Optional.empty();
   }
 
   private Replica take(BiConsumer<Long, State> check) {
@@ -273,10 +340,11 @@ public final class Standby {
         new State(
             Phase.LOADING,
             new Source(ancestry, random.nextLong(), location),
-            0,
+            StreamPosition.START,
             clock.millis(),
             0,
-            Loss.NONE);
+            Loss.NONE,
+            Standing.ofCopyAt(0));
     // A store that cannot raise its zxids must say so now, and not in a disaster.
     store.skipPast(Promotion.zxidsAbove(state, clock.instant()));
     long loader = newLoader();
@@ -323,11 +391,6 @@ public final class Standby {
    */
   private void loadBase(Replica old) {
     State before = old.state();
-    if (before.phase() == Phase.FOLLOWING) {
-      host.warn(
-          "the primary has not kept the changes after %s, so the tree is copied again"
-              .formatted(end));
-    }
     join(before);
     var source =
         new Source(
@@ -336,7 +399,8 @@ public final class Standby {
             location);
     long begunMillis = clock.millis();
     try (Base base = host.copyBase()) {
-      skipChanges(source.stream(), base.zxid());
+      StreamPosition position = StreamPosition.ofVersion(base.zxid());
+      skipChanges(source.stream(), position);
       Inventory inventory = new Inventory(base.zxid());
       Set<Long> owners = new LinkedHashSet<>();
       Map<Long, Integer> timeouts = new HashMap<>();
@@ -354,10 +418,11 @@ public final class Standby {
           new State(
               Phase.LOADING,
               source,
-              base.zxid(),
+              position,
               begunMillis,
               primary.look(Failover::longestTimeoutMillis),
-              Loss.NONE);
+              Loss.NONE,
+              Standing.ofCopyAt(base.zxid()));
       long loader = newLoader();
       store.transact(
           Occupancy::of,
@@ -394,17 +459,17 @@ public final class Standby {
   }
 
   /** So that the backlog need not have room for both the copying and the loading of a base. */
-  private void skipChanges(long stream, long throughZxid) {
+  private void skipChanges(long stream, StreamPosition through) {
     long maxBytes = host.maxBacklogBytes();
     primary.transact(
         view -> StreamState.of(Role.STANDBY, view),
         (seen, into) -> {
-          if (seen.hasAllAfter(stream, throughZxid)) {
+          if (seen.hasAllAfter(stream, through)) {
             Cursor old = seen.cursor().orElseThrow();
             long bytes = seen.readers().appendedBytes();
             primary.tables().stream()
                 .advance(
-                    old.moved(reader, throughZxid, old.millis(), bytes, maxBytes),
+                    old.moved(reader, through, old.millis(), bytes, maxBytes),
                     seen.readers(),
                     into);
           }
@@ -423,25 +488,6 @@ public final class Standby {
           importLock.dependOn(into);
           write.accept(into);
         });
-  }
-
-  /** The limit under which a backlog grew holds until that has been read. */
-  private void advance(State durable, long bytes, boolean hasCaughtUp) {
-    long maxBytes = host.maxBacklogBytes();
-    advancing =
-        primary.beginToTry(
-            view -> StreamState.of(Role.STANDBY, view),
-            (seen, into) -> {
-              if (seen.hasAllAfter(durable.source().stream(), durable.zxid())) {
-                Cursor old = seen.cursor().orElseThrow();
-                long limit = Math.max(maxBytes, hasCaughtUp ? 0 : old.maxBacklogBytes());
-                primary.tables().stream()
-                    .advance(
-                        old.moved(reader, durable.zxid(), durable.millis(), bytes, limit),
-                        seen.readers(),
-                        into);
-              }
-            });
   }
 
   private static boolean isPromoted(State state) {
@@ -468,10 +514,8 @@ public final class Standby {
       throw new TransferFailure(
           "this is the standby of another cluster (%s), and was left as it is: name that one, or use a new store"
               .formatted(state.source().location()));
-    } else if (seen.version() < state.zxid()) {
-      throw new TransferFailure(
-          "the standby has reached zxid 0x%x, and the primary is only at 0x%x, so it has lost writes"
-              .formatted(state.zxid(), seen.version()));
+    } else if (seen.whyNotToFollow(state.source()).orElse(null) instanceof String objection) {
+      throw new TransferFailure(objection);
     } else if (seen.hasStandbyBesides(state.source())) {
       throw hasAnother();
     }

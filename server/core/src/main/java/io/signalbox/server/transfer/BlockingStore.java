@@ -4,13 +4,16 @@ import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.quota.QuotaCache;
+import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -89,6 +92,44 @@ public final class BlockingStore {
               scan.addTree();
               access.refresh(() -> scan.run(() -> done.accept(true)));
             });
+  }
+
+  /**
+   * Reads the nodes at some paths, or as many as it can while one fresh version lasts.
+   *
+   * @return that version
+   */
+  public long readNodes(Collection<String> paths, BiConsumer<String, Optional<Item.Node>> visit) {
+    return this.<Long>call(
+        (access, done) ->
+            access.refresh(
+                () -> {
+                  long version = access.version();
+                  var scan =
+                      new ItemScan(
+                          access,
+                          ItemScan.MAX_BATCHES,
+                          (itemId, item) -> {
+                            if (access.version() == version) {
+                              visit.accept(
+                                  ((ItemId.Path) itemId).path(), item.map(Item.Node.class::cast));
+                            } else {
+                              done.accept(version);
+                            }
+                          });
+                  paths.forEach(path -> scan.add(new ItemId.Path(path)));
+                  scan.run(() -> done.accept(version));
+                }));
+  }
+
+  /** Starts some calls to the store in each period, until the result is cancelled. */
+  public CompletableFuture<?> repeat(Duration period, Consumer<Store> calls) {
+    return start((access, _) -> repeat(access, period, calls));
+  }
+
+  private void repeat(TransferAccess access, Duration period, Consumer<Store> calls) {
+    calls.accept(store);
+    access.later(period, () -> repeat(access, period, calls));
   }
 
   /** As {@link LoadedQuotas#count}. */

@@ -374,9 +374,11 @@ class StoredBytesTest {
 
   private void showStream() {
     var cursor =
-        new ChangeStream.Cursor(ChangeStream.Role.ARCHIVER, 1, 2, OLD_ZXID, 4, 5, 6, false);
+        new ChangeStream.Cursor(
+            ChangeStream.Role.ARCHIVER, 1, 2, new StreamPosition(OLD_ZXID), 4, 5, 6, false);
     var standby =
-        new ChangeStream.Cursor(ChangeStream.Role.STANDBY, 1, 2, OLD_ZXID, 40_000, 5, 6, false);
+        new ChangeStream.Cursor(
+            ChangeStream.Role.STANDBY, 1, 2, new StreamPosition(OLD_ZXID), 40_000, 5, 6, false);
     var readers =
         new ChangeStream.Readers(OLD_ZXID, List.of(), 0, new ChangeStream.ParcelFence(0, 0, 0));
     show(
@@ -395,10 +397,12 @@ class StoredBytesTest {
               new StandbyTable.State(
                   StandbyTable.Phase.PROMOTED,
                   new StandbyTable.Source(new Ancestry(1, 2, 2027, 3), 4, "/etc/a"),
-                  OLD_ZXID,
+                  new StreamPosition(OLD_ZXID),
                   5,
                   6,
-                  new StandbyTable.Loss(7, 8)),
+                  new StandbyTable.Loss(7, 8),
+                  new StandbyTable.Standing(
+                      new StandbyTable.Verdict(StandbyTable.Trust.FORKED, "why"), 9, 10, 0)),
               into);
           StandbyTable.writeOwner(SESSION, 30_000, into);
           Failover.imposeEmbargo(SESSION, into);

@@ -1,0 +1,31 @@
+package io.signalbox.server.standby;
+
+import io.signalbox.server.schema.StandbyTable.Trust;
+import io.signalbox.server.schema.StandbyTable.Verdict;
+
+/**
+ * A standby's tree is not one that its primary has had. No further attempt can mend that, so it is
+ * no {@link io.signalbox.server.transfer.TransferFailure}. It counts only once {@link Replica#note}
+ * has stored it, since another command may have been changing the tree meanwhile.
+ */
+final class Contradiction extends Exception {
+  private static final long serialVersionUID = 1;
+
+  private final Trust trust;
+  private final String reason;
+
+  Contradiction(Verdict verdict) {
+    super(verdict.reason());
+    this.trust = verdict.trust();
+    this.reason = verdict.reason();
+  }
+
+  /** One that a new copy mends. */
+  Contradiction(String reason) {
+    this(new Verdict(Trust.DIFFERS, reason));
+  }
+
+  Verdict verdict() {
+    return new Verdict(trust, reason);
+  }
+}

@@ -1,0 +1,216 @@
+package io.signalbox.server.standby;
+
+import io.signalbox.contract.Outcome;
+import io.signalbox.server.schema.Failover;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.StandbyTable.Source;
+import io.signalbox.server.schema.StandbyTable.State;
+import io.signalbox.server.schema.StreamPosition;
+import io.signalbox.server.schema.TentativeStop;
+import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.transfer.BlockingStore;
+import io.signalbox.server.transfer.Progress;
+import io.signalbox.server.transfer.TransferFailure;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The primary's part of a planned promotion. All that may be slow, or fail, comes while the primary
+ * still serves: the standby catches up, and the trees are compared. Then the primary is stopped,
+ * and that becomes final once its last changes have been applied and compared too.
+ */
+final class Handover {
+  /** A standby that gets level in this time has caught up. */
+  private static final Duration CLOSE_BEHIND = Duration.ofSeconds(1);
+
+  private final BlockingStore primary;
+  private final BlockingStore store;
+  private final Source source;
+  private final InstantSource clock;
+  private final RandomGenerator random;
+  private final Consumer<Progress> progress;
+  private final Comparison comparison;
+
+  /** Where the primary was at first. */
+  private final long aimZxid;
+
+  /** Whether the primary may have a stop that is not final. */
+  private boolean mayBeStopped;
+
+  Handover(
+      BlockingStore primary,
+      BlockingStore store,
+      Source source,
+      InstantSource clock,
+      RandomGenerator random,
+      Consumer<Progress> progress) {
+    this.primary = primary;
+    this.store = store;
+    this.source = source;
+    this.clock = clock;
+    this.random = random;
+    this.progress = progress;
+    this.comparison = new Comparison(primary, store, progress);
+    PrimaryState seen = primary.look(PrimaryState::in);
+    requireOwn(seen);
+    this.aimZxid = seen.version();
+    this.mayBeStopped = seen.tentativeStop().isPresent();
+  }
+
+  /** Rises only while the end comes nearer. */
+  long headway(State state) {
+    return Math.min(state.zxid(), aimZxid) + comparison.compared();
+  }
+
+  /**
+   * Leaves the primary stopped for good, and the replica with the same tree. After a {@link
+   * TransferFailure} it can be called again.
+   */
+  void complete(Replica replica) throws Refusal {
+    requireNo(replica.state().verdict().advice());
+    if (replica.state().source().stream() != source.stream()) {
+      throw new Refusal(
+          "the standby has copied the tree again meanwhile: run 'signalbox promote' again");
+    }
+    try {
+      Follower follower = new Follower(primary, replica, clock, random.nextLong(), () -> 0);
+      follower.primary().requireHistoryOf(replica.state());
+      requireNo(follower.primary().whyNotToFollow(source));
+      if (!follower.primary().leadsOnFrom(replica.state())) {
+        throw new Refusal(
+            "the primary has not kept the changes that this standby lacks: run 'signalbox standby'"
+                + " until it has caught up");
+      }
+      requireRoom();
+      catchUp(follower);
+      comparison.run(follower);
+      replica.flush();
+      store.skipPast(Promotion.zxidsAbove(replica.state(), clock.instant()));
+      catchUp(follower);
+      requireRoom();
+      Optional<Long> stop = stop();
+      follower.finish(change -> comparison.repeatAt(change.path()));
+      comparison.run(follower);
+      replica.flush();
+      settle(stop);
+    } catch (Contradiction contradiction) {
+      replica.note(contradiction);
+      throw new Refusal(contradiction.verdict().advice().orElseThrow());
+    }
+  }
+
+  /** For a standby that has been promoted, with the primary or without it. */
+  void stopForGood() {
+    primary.transact(
+        PrimaryState::in,
+        (seen, into) -> {
+          requireOwn(seen);
+          if (seen.tentativeStop().isPresent()) {
+            TentativeStop.settle(into);
+          } else if (seen.stoppedFor().isEmpty()) {
+            Failover.stop(source.stream(), into);
+          }
+        });
+  }
+
+  /** Takes back a stop that is not final, and says what has become of the primary. */
+  String abandon() {
+    try {
+      if (mayBeStopped) {
+        primary.transact(
+            PrimaryState::in,
+            (seen, into) -> {
+              requireOwn(seen);
+              seen.tentativeStop().ifPresent(_ -> TentativeStop.takeBack(into));
+            });
+      }
+      if (primary.look(PrimaryState::in).stoppedFor().isPresent()) {
+        return "The primary is stopped for good. If this standby cannot be promoted, back the primary up, and restore that";
+      }
+    } catch (TransferFailure _) {
+      if (mayBeStopped) {
+        return "The primary may be stopped: run 'signalbox promote' again";
+      }
+    }
+    return mayBeStopped
+        ? "The primary's stop was taken back: start those of its servers that have exited"
+        : "The primary was left as it is";
+  }
+
+  /** Goes on for as long as that shortens the time in which neither cluster will serve. */
+  private void catchUp(Follower follower) throws Contradiction {
+    long tookMillis = Long.MAX_VALUE;
+    for (boolean gains = true; gains && tookMillis > CLOSE_BEHIND.toMillis(); ) {
+      long begunMillis = clock.millis();
+      follower.reach(StreamPosition.ofVersion(primary.look(ReadView::version)), progress);
+      long millis = clock.millis() - begunMillis;
+      gains = millis < tookMillis - tookMillis / 10;
+      tookMillis = millis;
+    }
+  }
+
+  /** Gives the stop's id, unless it is final already. */
+  private Optional<Long> stop() {
+    mayBeStopped = true;
+    long id = random.nextLong();
+    primary.transact(
+        PrimaryState::in,
+        (seen, into) -> {
+          requireOwn(seen);
+          if (!seen.stream().records(source.stream()) || seen.whyNotToFollow(source).isPresent()) {
+            throw new TransferFailure("the primary has just given this standby up");
+          } else if (seen.stoppedFor().isEmpty()) {
+            TentativeStop.begin(source.stream(), id, into);
+          }
+        });
+    progress.accept(new Progress("The primary is stopped. Applying its last changes", 0, 0));
+    PrimaryState seen = primary.look(PrimaryState::in);
+    requireStopped(seen, seen.tentativeStop());
+    return seen.tentativeStop();
+  }
+
+  private void settle(Optional<Long> stop) {
+    primary.transact(
+        PrimaryState::in,
+        (seen, into) -> {
+          requireStopped(seen, stop);
+          seen.tentativeStop().ifPresent(_ -> TentativeStop.settle(into));
+        });
+  }
+
+  /** Whoever has settled a later stop has taken the standby's lock, so this run goes no further. */
+  private void requireStopped(PrimaryState seen, Optional<Long> stop) {
+    requireOwn(seen);
+    if (seen.stoppedFor().isEmpty()
+        || (seen.tentativeStop().isPresent() && !seen.tentativeStop().equals(stop))) {
+      throw new TransferFailure("another command has taken the primary's stop back");
+    }
+  }
+
+  private void requireOwn(PrimaryState seen) {
+    if (!seen.is(source)) {
+      throw new TransferFailure("that is not this standby's primary");
+    } else if (seen.stoppedFor().orElse(source.stream()) != source.stream()) {
+      throw new TransferFailure(
+          "the primary was stopped for another standby, which serves in its place");
+    }
+  }
+
+  private void requireRoom() throws Refusal {
+    if (store
+        .tryToCommit(store.look(ReadView::version), List.of(_ -> TransactionBuilder.probeForRoom()))
+        .contains(Outcome.Aborted.FULL)) {
+      throw new Refusal("the standby's store is full");
+    }
+  }
+
+  private static void requireNo(Optional<String> objection) throws Refusal {
+    if (objection.isPresent()) {
+      throw new Refusal(objection.get());
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.signalbox.server.standby;
+
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.StandbyTable;
+import io.signalbox.server.schema.StandbyTable.State;
+import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.transfer.BlockingStore;
+import io.signalbox.server.transfer.TransferFailure;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Checks the operator's word that a primary is down, by listening for it in the standby's store. A
+ * silence counts only while it is watched: whatever pauses its observer may have paused the
+ * standby's process too (journal/bug-forced-promotion-beside-a-live-primary.md).
+ */
+public final class Silence {
+  /** A link on which an answer takes longer carries no change, since no version lasts so long. */
+  public static final Duration OF_A_LOST_PRIMARY = Duration.ofSeconds(5);
+
+  private static final Duration PERIOD = Duration.ofMillis(250);
+
+  /** A longer time between two looks is a pause. */
+  private static final Duration MAX_GAP = Duration.ofSeconds(3);
+
+  private static final int MAX_PAUSES = 10;
+
+  private record News(long pulse, long millis) {
+    static News in(ReadView view) {
+      Optional<State> state = StandbyTable.state(view);
+      return new News(StandbyTable.pulse(view), state.map(State::millis).orElse(0L));
+    }
+  }
+
+  private final BlockingStore store;
+  private final InstantSource clock;
+  private final Duration span;
+  private final BooleanSupplier hasAnswered;
+  private final News first;
+  private long sinceMillis;
+  private long lookedMillis;
+
+  /**
+   * Begins to listen.
+   *
+   * @param hasAnswered whether the primary has answered this process itself
+   */
+  public Silence(
+      BlockingStore store, InstantSource clock, Duration span, BooleanSupplier hasAnswered) {
+    this.store = store;
+    this.clock = clock;
+    this.span = span;
+    this.hasAnswered = hasAnswered;
+    this.first = store.look(News::in);
+    this.sinceMillis = clock.millis();
+    this.lookedMillis = sinceMillis;
+  }
+
+  /**
+   * Notes in a standby's store whenever its primary answers, until the result is cancelled. No
+   * question waits for the last, so neither a slow link, a slow disk nor a new copy spaces them
+   * out.
+   */
+  public static Future<?> breakWhileAnswered(BlockingStore primary, BlockingStore store) {
+    return primary.repeat(
+        PERIOD, handle -> handle.freshVersion(answer -> answer.ifPresent(_ -> notePulse(store))));
+  }
+
+  private static void notePulse(BlockingStore store) {
+    TransactionBuilder pulse = new TransactionBuilder();
+    StandbyTable.notePulse(pulse);
+    var _ = store.begin((handle, done) -> handle.commit(pulse.toTransaction(0, 1), done::accept));
+  }
+
+  /** Waits until it has lasted for its whole span, up to now. It is false once it was broken. */
+  public boolean holds() {
+    for (int pauses = 0; pauses < MAX_PAUSES; store.sleep(PERIOD)) {
+      if (!store.look(News::in).equals(first) || hasAnswered.getAsBoolean()) {
+        return false;
+      }
+      long nowMillis = clock.millis();
+      if (nowMillis < lookedMillis || nowMillis - lookedMillis > MAX_GAP.toMillis()) {
+        sinceMillis = nowMillis;
+        pauses++;
+      }
+      lookedMillis = nowMillis;
+      if (nowMillis - sinceMillis >= span.toMillis()) {
+        return true;
+      }
+    }
+    throw new TransferFailure(
+        "this machine or the standby's store stalls too often to tell whether changes still arrive");
+  }
+}
