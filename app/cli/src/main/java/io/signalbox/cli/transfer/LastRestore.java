@@ -1,5 +1,7 @@
 package io.signalbox.cli.transfer;
 
+import static java.util.stream.Collectors.joining;
+
 import io.signalbox.cli.common.PrivateFiles;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.transfer.Leap;
@@ -10,22 +12,64 @@ import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
- * The note that a restore leaves for the next one of the same tree. There are too few sequential
- * names for a ceiling such as zxids have, so only this can tell how far another backup's counters
- * were raised. One copy lies beside the backup, for any machine that restores from there. The other
- * lies with the account, for a backup from anywhere (journal/a-tree-has-a-name.md).
+ * The note that a restore or a promotion leaves for the later ones of the same tree. There are too
+ * few sequential names for a ceiling such as zxids have, so only this can tell how far another
+ * copy's counters were raised. One file of notes lies beside the backup, for any machine that
+ * restores from there. The other lies with the account, for a backup from anywhere
+ * (journal/a-tree-has-a-name.md). No note replaces another.
  *
+ * @param aboveZxid also names the branch that it began
  * @param namesSkipped as in the {@link Ancestry} of the tree that it made
  */
 public record LastRestore(Instant date, long backupZxid, long aboveZxid, long namesSkipped) {
   static final String FILE = ".signalbox-last-restore";
 
-  /** Where this account keeps its notes, one for each tree. */
+  /** Stands for the tree of a backup that names none. Its notes count for all, and all for it. */
+  static final String ANY_TREE = "-";
+
+  /** A file has the newest first. Signalbox 0.4 reads and writes only the first four lines. */
+  private static final int LINES = 5;
+
+  private static final int MAX_NOTES = 1000;
+
+  /** If the original took writes for longer after a restore, that was a rehearsal. */
+  private static final Duration MAX_OVERLAP = Duration.ofHours(1);
+
+  /**
+   * A state that is about to be served.
+   *
+   * @param date when it was copied, or its original was last heard from
+   * @param lastWrite when a client last changed it
+   */
+  public record Copy(Ancestry ancestry, long zxid, Instant date, Instant lastWrite) {}
+
+  private record Entry(LastRestore note, String tree) {
+    static Entry parse(List<String> lines) {
+      return new Entry(
+          new LastRestore(
+              Instant.parse(lines.get(0)),
+              Long.decode(lines.get(1)),
+              Long.decode(lines.get(2)),
+              Long.parseLong(lines.get(3))),
+          lines.size() < LINES ? ANY_TREE : lines.getLast());
+    }
+
+    String text() {
+      return "%s\n0x%x\n0x%x\n%s\n%s\n"
+          .formatted(note.date, note.backupZxid, note.aboveZxid, note.namesSkipped, tree);
+    }
+
+    boolean mayBeOf(String other) {
+      return tree.equals(other) || tree.equals(ANY_TREE) || other.equals(ANY_TREE);
+    }
+  }
+
+  /** Where this account keeps its notes, in a file for each tree. */
   public static Path accountsFolder() {
     Path state = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
     String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
@@ -33,41 +77,57 @@ public record LastRestore(Instant date, long backupZxid, long aboveZxid, long na
         .resolve("signalbox", "restores");
   }
 
-  /** The later of the two. */
-  static Optional<LastRestore> of(Ancestry ancestry, Path directory, Path account) {
-    return files(ancestry, directory, account).stream()
-        .flatMap(file -> read(file).stream())
-        .max(Comparator.comparing(LastRestore::date));
+  static String treeOf(Ancestry ancestry) {
+    return "%016x".formatted(ancestry.tree());
   }
 
-  void leaveFor(Ancestry ancestry, Path directory, Path account) {
-    files(ancestry, directory, account).forEach(this::write);
+  /** For a promotion, which has no directory. */
+  public static Leap clearing(Leap alone, Copy copy, Path account, Instant now) {
+    String tree = treeOf(copy.ancestry);
+    return clearing(alone, copy, tree, List.of(account.resolve(tree)), now);
+  }
+
+  /** The leap that clears every noted restore, given what the copy would need by itself. */
+  static Leap clearing(Leap alone, Copy copy, String tree, List<Path> files, Instant now) {
+    return files.stream()
+        .flatMap(file -> read(file).stream())
+        .filter(entry -> entry.mayBeOf(tree))
+        .map(Entry::note)
+        .filter(note -> !copy.ancestry.hasComeThrough(note.aboveZxid))
+        .filter(note -> !copy.lastWrite.isAfter(note.date.plus(MAX_OVERLAP)))
+        .map(note -> note.clearedBy(alone, copy, now))
+        .reduce(alone, Leap::atLeast);
   }
 
   /** For a promotion, which has no directory. */
   public void leaveFor(Ancestry ancestry, Path account) {
-    write(fileOf(ancestry, account));
+    leaveFor(treeOf(ancestry), List.of(account.resolve(treeOf(ancestry))));
   }
 
-  private static List<Path> files(Ancestry ancestry, Path directory, Path account) {
-    return List.of(directory.resolve(FILE), fileOf(ancestry, account));
+  void leaveFor(String tree, List<Path> files) {
+    for (Path file : files) {
+      Stream<Entry> entries = Stream.concat(Stream.of(new Entry(this, tree)), read(file).stream());
+      try {
+        Files.createDirectories(file.resolveSibling("."));
+        PrivateFiles.write(file, entries.limit(MAX_NOTES).map(Entry::text).collect(joining()));
+      } catch (IOException _) {
+        Report.warn(
+            "cannot write %s, so a later restore's sequential names may lie below this one's"
+                .formatted(file));
+      }
+    }
   }
 
-  private static Path fileOf(Ancestry ancestry, Path account) {
-    return account.resolve("%016x".formatted(ancestry.tree()));
-  }
-
-  private static Optional<LastRestore> read(Path file) {
+  private static List<Entry> read(Path file) {
     try {
-      List<String> lines = Files.readAllLines(file);
-      return Optional.of(
-          new LastRestore(
-              Instant.parse(lines.get(0)),
-              Long.decode(lines.get(1)),
-              Long.decode(lines.get(2)),
-              Long.parseLong(lines.get(3))));
+      return Files.readAllLines(file).stream()
+          .map(String::strip)
+          .filter(line -> !line.isEmpty())
+          .gather(Gatherers.windowFixed(LINES))
+          .map(Entry::parse)
+          .toList();
     } catch (NoSuchFileException _) {
-      return Optional.empty();
+      return List.of();
     } catch (IOException
         | DateTimeException
         | NumberFormatException
@@ -75,34 +135,23 @@ public record LastRestore(Instant date, long backupZxid, long aboveZxid, long na
       Report.warn(
           "cannot read %s, so sequential names may lie below those of the last restore"
               .formatted(file));
-      return Optional.empty();
+      return List.of();
     }
   }
 
-  /** The leap that a backup needs after this restore, given what it would need by itself. */
-  Leap clearedBy(Leap alone, long zxid, Ancestry ancestry, Instant now) {
-    Leap served = Leap.over(aboveZxid, Duration.between(date, now).abs());
-    long ahead = namesSkipped - ancestry.namesSkipped();
-    long margin = alone.counterMargin();
-    if (zxid == backupZxid) {
-      long slack = Leap.over(0, Duration.ZERO).counterMargin();
-      margin = Math.max(margin, ahead + served.counterMargin() - slack);
-    } else if (ahead != 0) {
-      // All of them: what the backup's tree skipped may only have made up for what it had lost.
-      margin += namesSkipped;
+  private Leap clearedBy(Leap alone, Copy copy, Instant now) {
+    Duration served = Duration.between(date, now).abs();
+    long ahead = namesSkipped - copy.ancestry.namesSkipped();
+    long margin;
+    if (copy.zxid == backupZxid) {
+      margin = ahead + Leap.namesIn(served);
+    } else {
+      // All of them: what the copy's tree skipped may only have made up for what it had lost.
+      margin =
+          alone.counterMargin()
+              + (ahead == 0 ? 0 : namesSkipped)
+              + Math.max(0, Leap.namesIn(Duration.between(date, copy.date)));
     }
-    return new Leap(Math.max(alone.aboveZxid(), served.aboveZxid()), margin);
-  }
-
-  private void write(Path file) {
-    try {
-      Files.createDirectories(file.resolveSibling("."));
-      PrivateFiles.write(
-          file, "%s\n0x%x\n0x%x\n%s\n".formatted(date, backupZxid, aboveZxid, namesSkipped));
-    } catch (IOException _) {
-      Report.warn(
-          "cannot write %s, so a later restore's sequential names may lie below this one's"
-              .formatted(file));
-    }
+    return new Leap(Leap.zxidsAfter(aboveZxid, served), margin);
   }
 }

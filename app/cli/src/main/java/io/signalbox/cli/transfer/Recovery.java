@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.Optional;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -21,9 +21,6 @@ import picocli.CommandLine.Option;
 public final class Recovery {
   /** Two machines' clocks may differ by this much unremarked. */
   private static final Duration MAX_SKEW = Duration.ofMinutes(5);
-
-  /** More than all the names that a parent has, and too little for a sum to overflow. */
-  private static final long MAX_COUNTED_MARGIN = 1L << 40;
 
   /** No version of Signalbox is older, and so no backup is. */
   private static final Instant FIRST_RELEASE = Instant.parse("2027-01-01T00:00:00Z");
@@ -79,7 +76,7 @@ public final class Recovery {
     public void noteIn(Path directory, Instant now) {
       if (!leap.equals(Leap.NONE)) {
         new LastRestore(now, zxid, leap.aboveZxid(), ancestry.namesSkipped())
-            .leaveFor(ancestry, directory, account);
+            .leaveFor(LastRestore.treeOf(ancestry), notes(ancestry, directory, account));
       }
     }
   }
@@ -92,7 +89,7 @@ public final class Recovery {
 
   public Plan plan(long zxid, BackupNote note, Path directory, Instant now) {
     if (!isPlannedMove) {
-      return ofALoss(zxid, note, LastRestore.of(note.ancestry(), directory, account), now);
+      return ofALoss(zxid, note, notes(note.ancestry(), directory, account), now);
     } else if (aboveZxid != null || counterMargin != null) {
       throw new CommandFailure(
           "--planned-move raises nothing, so it takes no --above or --counter-margin");
@@ -104,7 +101,12 @@ public final class Recovery {
     return new Plan(zxid, Leap.NONE, note.ancestry(), account);
   }
 
-  private Plan ofALoss(long zxid, BackupNote note, Optional<LastRestore> last, Instant now) {
+  private static List<Path> notes(Ancestry ancestry, Path directory, Path account) {
+    return List.of(
+        directory.resolve(LastRestore.FILE), account.resolve(LastRestore.treeOf(ancestry)));
+  }
+
+  private Plan ofALoss(long zxid, BackupNote note, List<Path> notes, Instant now) {
     if (counterMargin != null && counterMargin < 0) {
       throw new CommandFailure("--counter-margin must not be negative");
     }
@@ -113,10 +115,8 @@ public final class Recovery {
     Leap byAge = Leap.over(zxid, isFuture ? Duration.ZERO : Duration.between(note.begun(), now));
     Leap alone =
         new Leap(Math.max(byAge.aboveZxid(), ancestry.ceilingAt(now)), byAge.counterMargin());
-    Leap estimate =
-        last.filter(it -> it.date().isAfter(note.begun().minus(MAX_SKEW)))
-            .map(it -> it.clearedBy(alone, zxid, ancestry, now))
-            .orElse(alone);
+    var copy = new LastRestore.Copy(ancestry, zxid, note.begun(), note.begun());
+    Leap estimate = LastRestore.clearing(alone, copy, LastRestore.ANY_TREE, notes, now);
     boolean fits = estimate.aboveZxid() <= Zxid.highestAbove(zxid);
     if (aboveZxid == null && (isFuture || !fits)) {
       throw new CommandFailure(
@@ -133,8 +133,7 @@ public final class Recovery {
                 Zxid.above(zxid, aboveZxid == null ? 0 : aboveZxid),
                 fits ? estimate.aboveZxid() : 0),
             counterMargin == null ? estimate.counterMargin() : counterMargin);
-    long margin = Math.min(leap.counterMargin(), MAX_COUNTED_MARGIN);
-    return new Plan(zxid, leap, ancestry.restored(leap.aboveZxid(), margin, now), account);
+    return new Plan(zxid, leap, leap.branch(ancestry, zxid, Ancestry.Cause.LOSS, now), account);
   }
 
   /**

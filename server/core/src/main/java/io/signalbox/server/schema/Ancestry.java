@@ -7,7 +7,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * What all copies of one tree have in common. A store keeps it from its first backup on, and it
@@ -17,12 +20,23 @@ import java.util.Optional;
  * any store's zxids. Every restore starts at the ceiling of its day. So it starts above all that
  * any copy has given out, whichever backups were restored before it.
  *
+ * <p>Whatever forks the tree's history begins a <i>branch</i>, and a state of the tree is a branch
+ * and a zxid. Only {@link #descendsFrom} says whether one state has all that another has.
+ *
  * @param tree tells unrelated trees apart
- * @param branch tells its copies apart: the zxid above which this one was restored, or zero. A
- *     planned move keeps it
+ * @param branch tells its copies apart: the zxid above which this one began, or zero. That of a
+ *     planned move, which skips none, is negative
  * @param namesSkipped the sum of the counters' margins in the restores that led to this copy
+ * @param forks where it and its ancestors left their parents, newest first. Signalbox 0.4 kept none
  */
-public record Ancestry(long tree, long branch, int year, long namesSkipped) {
+public record Ancestry(
+    long tree,
+    long branch,
+    int year,
+    long namesSkipped,
+    List<Fork> forks,
+    NameOffsets nameOffsets) {
+  /** Of {@link #encode}. */
   public static final int BYTES = Integer.BYTES + 3 * Long.BYTES;
 
   /** FoundationDB's zxids rise the fastest, at 63% of this. */
@@ -30,6 +44,26 @@ public record Ancestry(long tree, long branch, int year, long namesSkipped) {
 
   /** For clocks that differ, and for the 100 s that FoundationDB skips at each recovery. */
   private static final Duration SLACK = Duration.ofHours(1);
+
+  /** A branch that is further back counts as unrelated. */
+  private static final int MAX_FORKS = 64;
+
+  /** Why a branch began. The order is stored. */
+  public enum Cause {
+    /** A planned move, which keeps every node and session as it was. */
+    MOVE,
+    /** A planned promotion, which loses no write but raises the counters and ends the sessions. */
+    HANDOVER,
+    /** Anything else: the parent may have served on. */
+    LOSS
+  }
+
+  /** Where a branch left its parent, whose history it has through the zxid. */
+  public record Fork(long parent, long lastZxid, Cause cause) {}
+
+  public Ancestry(long tree, long branch, int year, long namesSkipped) {
+    this(tree, branch, year, namesSkipped, List.of(), NameOffsets.NONE);
+  }
 
   /** That of a tree which has none yet, and had this zxid at this time. */
   public static Ancestry first(long zxid, Instant time) {
@@ -42,13 +76,61 @@ public record Ancestry(long tree, long branch, int year, long namesSkipped) {
 
   /** The same, with this year's ceiling. */
   public static Ancestry ofYear(int year, long zxid, Instant time) {
-    return new Ancestry(Long.reverse(zxid) ^ Long.rotateLeft(time.toEpochMilli(), 20), 0, year, 0);
+    return new Ancestry(nameOf(zxid, time), 0, year, 0);
+  }
+
+  private static long nameOf(long zxid, Instant time) {
+    return Long.reverse(zxid) ^ Long.rotateLeft(time.toEpochMilli(), 20);
   }
 
   /** That of the copy which a restore makes. */
   public Ancestry restored(long aboveZxid, long counterMargin, Instant time) {
     return new Ancestry(tree, aboveZxid, year, namesSkipped + counterMargin)
         .covering(aboveZxid, time);
+  }
+
+  /** That of a new branch, which has this one's history through the last zxid. */
+  public Ancestry forked(
+      long lastZxid, Cause cause, long aboveZxid, long counterMargin, Instant time) {
+    long name = cause == Cause.MOVE ? nameOf(lastZxid, time) | Long.MIN_VALUE : aboveZxid;
+    List<Fork> all =
+        Stream.concat(Stream.of(new Fork(branch, lastZxid, cause)), forks.stream())
+            .limit(MAX_FORKS)
+            .toList();
+    return new Ancestry(tree, name, year, namesSkipped + counterMargin, all, nameOffsets)
+        .covering(aboveZxid, time);
+  }
+
+  public Ancestry with(NameOffsets offsets) {
+    return new Ancestry(tree, branch, year, namesSkipped, forks, offsets);
+  }
+
+  /** Whether this branch at the zxid has all the history that the other had at its own. */
+  public boolean descendsFrom(long zxid, Ancestry other, long otherZxid) {
+    return lastZxidOf(other).stream().anyMatch(last -> otherZxid <= Math.min(zxid, last));
+  }
+
+  /**
+   * Through which zxid this branch has the other's history. That is the highest long if they are
+   * the same, and none unless the other is known to be an ancestor.
+   */
+  public OptionalLong lastZxidOf(Ancestry other) {
+    return isOfTheSameCopyAs(other)
+        ? OptionalLong.of(Long.MAX_VALUE)
+        : forksSince(other).stream().mapToLong(Fork::lastZxid).min();
+  }
+
+  /**
+   * Those that led here from the other, newest first. None unless it is known to be an ancestor.
+   */
+  public List<Fork> forksSince(Ancestry other) {
+    int index = forks.stream().map(Fork::parent).toList().indexOf(other.branch);
+    return tree == other.tree ? forks.subList(0, index + 1) : List.of();
+  }
+
+  /** Whether that branch of its tree is this one or an ancestor. */
+  public boolean hasComeThrough(long otherBranch) {
+    return lastZxidOf(new Ancestry(tree, otherBranch, year, 0)).isPresent();
   }
 
   public boolean isOfTheSameCopyAs(Ancestry other) {
@@ -69,21 +151,57 @@ public record Ancestry(long tree, long branch, int year, long namesSkipped) {
   public Ancestry covering(long zxid, Instant time) {
     return zxid <= ceilingAt(time.plus(SLACK))
         ? this
-        : new Ancestry(tree, branch, first(zxid, time).year, namesSkipped);
+        : new Ancestry(tree, branch, first(zxid, time).year, namesSkipped, forks, nameOffsets);
+  }
+
+  /** A store's present branch, unless it has never been copied. It may miss. */
+  public static Optional<Ancestry> in(ReadView view) {
+    return view.get(stored());
   }
 
   public static RangeRead<Optional<Ancestry>> stored() {
     return new RangeRead<>(
         Range.startingWith(Keyspace.ancestry()),
         1,
-        rows -> rows.stream().findFirst().map(row -> decode(row.valueBuffer())));
+        rows -> rows.stream().findFirst().map(row -> decodeWhole(row.valueBuffer())));
   }
 
   public void write(TransactionBuilder into) {
     into.dependOn(Keyspace.ancestry());
-    into.add(new Mutation.Set(Keyspace.ancestry(), encode()));
+    into.add(new Mutation.Set(Keyspace.ancestry(), encodeWhole()));
+    nameOffsets.announce(into);
   }
 
+  /** It begins as {@link #encode} does, so Signalbox 0.4 can read it. */
+  public byte[] encodeWhole() {
+    byte[] offsets = nameOffsets.encode();
+    ByteBuffer out =
+        ByteBuffer.allocate(BYTES + 1 + forks.size() * (2 * Long.BYTES + 1) + offsets.length);
+    out.put(encode()).put((byte) forks.size());
+    forks.forEach(
+        it ->
+            out.putLong(it.parent)
+                .putLong(it.lastZxid)
+                .put((byte) List.of(Cause.values()).indexOf(it.cause)));
+    return out.put(offsets).array();
+  }
+
+  /** Reads what {@link #encodeWhole} gave, or what {@link #encode} did if nothing follows. */
+  public static Ancestry decodeWhole(ByteBuffer in) {
+    Ancestry head = decode(in);
+    if (!in.hasRemaining()) {
+      return head;
+    }
+    int count = in.get();
+    List<Fork> forks =
+        Stream.generate(() -> new Fork(in.getLong(), in.getLong(), Cause.values()[in.get()]))
+            .limit(count)
+            .toList();
+    return new Ancestry(
+        head.tree, head.branch, head.year, head.namesSkipped, forks, NameOffsets.decode(in));
+  }
+
+  /** Without its forks and offsets: enough to name the branch, but not to begin another from. */
   public byte[] encode() {
     return ByteBuffer.allocate(BYTES)
         .putLong(tree)

@@ -20,6 +20,7 @@ import java.util.OptionalLong;
  */
 public final class Failover {
   private static final Key STOPPED = Keyspace.registrations(Keyspace.STOPPED);
+  private static final Key SESSIONS_ENDED = Keyspace.registrations(Keyspace.SESSIONS_ENDED);
   private static final Key EMBARGO = Keyspace.registrations(Keyspace.EMBARGO);
   private static final Key LONGEST_TIMEOUT = Keyspace.ofStream("timeout");
 
@@ -27,25 +28,55 @@ public final class Failover {
 
   /** Stops a primary for good, in favour of the standby that reads this stream. */
   public static void stop(long stream, TransactionBuilder into) {
+    stopWith(RuleTable.set(STOPPED, stream), into);
+  }
+
+  /** Stops a store whose tree goes elsewhere, by an export or a planned move that has this id. */
+  public static void stopForMove(long move, TransactionBuilder into) {
+    // The spare byte tells it from a promotion's. Servers of 0.4 stop at either.
+    stopWith(
+        new Mutation.Set(STOPPED, ByteBuffer.allocate(Long.BYTES + 1).putLong(move).array()), into);
+  }
+
+  private static void stopWith(Mutation marker, TransactionBuilder into) {
     into.takeTurn(ChangeStream.READERS);
-    into.add(RuleTable.set(STOPPED, stream));
+    into.add(marker);
     // Aborts each write under way.
     into.add(new Mutation.Add(Keyspace.backup(), 0));
   }
 
-  /** The stream that {@link #stop} was given, if any. It may miss. */
-  public static OptionalLong stoppedFor(ReadView view) {
-    return number(STOPPED, view.get(ChangeStream.markers()));
+  /** Takes back the stop that the transaction has seen. */
+  public static void resume(TransactionBuilder into) {
+    into.takeTurn(ChangeStream.READERS);
+    into.takeTurn(STOPPED);
   }
 
-  /**
-   * Throws {@link FormatMismatch}, which ends a server, if these markers are a stopped primary's.
-   */
+  /** The stream that {@link #stop} was given, if any. It may miss. */
+  public static OptionalLong stoppedFor(ReadView view) {
+    List<Row> markers = view.get(ChangeStream.markers());
+    return isMoved(markers) ? OptionalLong.empty() : number(STOPPED, markers);
+  }
+
+  /** The id that {@link #stopForMove} was given, if any. It may miss. */
+  public static OptionalLong movedBy(ReadView view) {
+    List<Row> markers = view.get(ChangeStream.markers());
+    return isMoved(markers) ? number(STOPPED, markers) : OptionalLong.empty();
+  }
+
+  private static boolean isMoved(List<Row> markers) {
+    return markers.stream()
+        .anyMatch(it -> it.key().equals(STOPPED) && it.value().length > Long.BYTES);
+  }
+
+  /** Throws {@link FormatMismatch}, which ends a server, if these markers are a stopped store's. */
   public static void requireNotStopped(List<Row> markers) {
     if (number(STOPPED, markers).isPresent()) {
       throw new FormatMismatch(
-          "this cluster was stopped for good by 'signalbox promote', and its standby serves in its"
-              + " place. To use these machines again, give them a new, empty store");
+          isMoved(markers)
+              ? "this cluster was stopped for an export or a planned move. If its copy has served no"
+                  + " client and never will, take that back with 'signalbox reopen'"
+              : "this cluster was stopped for good by 'signalbox promote', and its standby serves in its"
+                  + " place. To use these machines again, give them a new, empty store");
     }
   }
 
@@ -80,6 +111,25 @@ public final class Failover {
 
   public static void imposeEmbargo(long session, TransactionBuilder into) {
     into.add(RuleTable.set(EMBARGO, session));
+  }
+
+  /** Starts a session that nobody can resume, and an embargo that lasts as long as that does. */
+  public static void imposeEmbargo(
+      long session, int millis, Tables tables, TransactionBuilder into) {
+    var state = new SessionState(true, ImportLock.State.LOADED_EPOCH, millis, 0, new byte[0]);
+    tables.sessions().write(session, state, into);
+    tables.expiry().writeHeartbeat(session, millis, 0, into);
+    imposeEmbargo(session, into);
+  }
+
+  /** Keeps the sessions whose last connection is no newer than the version from being resumed. */
+  public static void endSessionsThrough(long version, TransactionBuilder into) {
+    into.add(RuleTable.set(SESSIONS_ENDED, version));
+  }
+
+  /** What {@link #endSessionsThrough} was last given, or less than any epoch. */
+  public static long sessionsEndedThrough(List<Row> markers) {
+    return number(SESSIONS_ENDED, markers).orElse(-1);
   }
 
   /** The embargo's session, if the markers show one. */

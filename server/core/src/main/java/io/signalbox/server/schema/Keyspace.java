@@ -60,9 +60,11 @@ import java.nio.ByteBuffer;
  *                 q               vs of the last quota's change            Quotas
  *                 r               the number of the last order             RuleTable
  *                 s               (changes are streamed), or dropped       ChangeStream
- *                 t               the standby for which it was stopped     Failover
+ *                 t               the standby or move that stopped it      Failover
  *                 u               vs of the mark below
  *                 v               the format that the servers use          StoredFormat
+ *                 w               what is added to sequential names        NameOffsets
+ *                 x               the last epoch before a loss             Failover
  * W     hash, or none             (never there: a conflict key)
  * z     feed      l vs ordinal w  a change to watches: type, path, ACL     ChangeFeeds
  *                 l vs session    the epoch that is fenced
@@ -92,7 +94,7 @@ import java.nio.ByteBuffer;
  * p     limit     a session, b    (counts against that limit); how many    SeatTable
  * g               a               the loader at work, the zxid loaded      ImportLock
  *                 b               vs of the end of the last load
- *                 c               its year, the names that were skipped    Ancestry
+ *                 c               its tree, its branch, where that forked  Ancestry
  * G     stream    a               how many batches it has loaded
  *       standby   a, b session    whom it follows, how far; a timeout      StandbyTable
  * b               a               the backup that is running               BackupChangeLog
@@ -149,6 +151,8 @@ final class Keyspace {
   static final char STOPPED = 't';
   static final char MARKED = 'u';
   static final char FORMAT = 'v';
+  static final char NAME_OFFSETS = 'w';
+  static final char SESSIONS_ENDED = 'x';
 
   static final char READING = 'a';
   static final char VERSIONS_SEEN = 'b';

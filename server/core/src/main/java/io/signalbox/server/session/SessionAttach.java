@@ -174,6 +174,7 @@ final class SessionAttach implements UnitOfWork {
         state.live()
             && Passwords.accept(state.password(), claim.password)
             && !importLock.hasLostWhatWasSeen(state, heartbeat, claim.lastZxidSeen)
+            && !context.tail().hasLostHistorySince(state.epoch())
             && !hasOutlivedItsHeartbeats(state, heartbeat);
     long epoch = Math.max(state.epoch() + 1, txn.view().version());
     locked =

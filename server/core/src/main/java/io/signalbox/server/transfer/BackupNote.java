@@ -19,7 +19,7 @@ public record BackupNote(Instant begun, boolean sawServers, Ancestry ancestry) {
   private record Seen(long version, Optional<Ancestry> stored) {
     static Seen in(ReadView view) {
       var _ = StoredFormat.check(view);
-      return new Seen(view.version(), view.get(Ancestry.stored()));
+      return new Seen(view.version(), Ancestry.in(view));
     }
 
     Ancestry due(Instant now) {

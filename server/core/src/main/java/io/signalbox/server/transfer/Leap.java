@@ -1,9 +1,12 @@
 package io.signalbox.server.transfer;
 
+import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Lifespan;
+import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.schema.Node;
 import java.time.Duration;
+import java.time.Instant;
 
 /**
  * How far a copy of a tree must jump ahead before it is served, so that it gives out nothing that
@@ -24,6 +27,12 @@ public record Leap(long aboveZxid, long counterMargin) {
 
   private static final long NAME_SLACK = 1_000_000;
 
+  /** Six of FoundationDB's recoveries, each of which skips 100 s. */
+  private static final Duration JUMPS = Duration.ofMinutes(10);
+
+  /** More than all the names that a parent has, and too little for a sum to overflow. */
+  private static final long MAX_COUNTED_MARGIN = 1L << 40;
+
   /** The highest suffix that has room in ten digits. */
   private static final long LAST_NAME = 9_999_999_999L;
 
@@ -40,7 +49,36 @@ public record Leap(long aboveZxid, long counterMargin) {
   public static Leap over(long zxid, Duration age) {
     long zxids =
         Math.min(Ancestry.zxidsIn(age.multipliedBy(2).dividedBy(3)), Long.MAX_VALUE - zxid);
-    return new Leap(zxid + zxids, NAME_SLACK + NAMES_A_SECOND * age.toSeconds());
+    return new Leap(zxid + zxids, NAME_SLACK + namesIn(age));
+  }
+
+  /** The zxids of {@link #over}, for a store that may also have jumped ahead. */
+  public static long zxidsAfter(long zxid, Duration time) {
+    return over(zxid, time.plus(JUMPS)).aboveZxid;
+  }
+
+  /** How many names a parent is taken to give out in that time. */
+  public static long namesIn(Duration time) {
+    return NAMES_A_SECOND * time.toSeconds();
+  }
+
+  public Leap atLeast(Leap other) {
+    return new Leap(
+        Math.max(aboveZxid, other.aboveZxid), Math.max(counterMargin, other.counterMargin));
+  }
+
+  /** The branch that it begins, from a copy that has its parent's history through the zxid. */
+  public Ancestry branch(Ancestry parent, long lastZxid, Ancestry.Cause cause, Instant now) {
+    return parent.forked(
+        lastZxid, cause, aboveZxid, Math.min(counterMargin, MAX_COUNTED_MARGIN), now);
+  }
+
+  /** The branch, with the margin for parents created after the zxid, if the format allows that. */
+  public Ancestry skippingNames(Ancestry branch, long afterZxid, int format) {
+    NameOffsets offsets = branch.nameOffsets();
+    return format < Release.FORMAT_0_5
+        ? branch
+        : branch.with(offsets.skipping(step(offsets.of(Long.MAX_VALUE)), afterZxid));
   }
 
   /** The item as it is to be served. Of its Stat, only the cversion can differ. */

@@ -12,6 +12,7 @@ import io.signalbox.server.quota.Reserve;
 import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.BatchId;
 import io.signalbox.server.schema.Chain;
+import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Nodes.Aspect;
@@ -54,6 +55,7 @@ public final class TreeTransaction extends Tree {
   private final EventFanOut fanOut;
   private final QuotaLedger quotas;
   private final TransactionBuilder builder;
+  private NameOffsets nameOffsets = NameOffsets.NONE;
   private int slots;
   private int newEphemerals;
   private boolean logsForAllWatches;
@@ -94,6 +96,11 @@ public final class TreeTransaction extends Tree {
     this.quotas = new QuotaLedger(view, wants.quotas);
     this.builder = new TransactionBuilder(isBackingUp);
     this.fanOut = new EventFanOut(wants, registrations, room, builder);
+  }
+
+  /** Call it before any sequential create. */
+  public void offsetNamesBy(NameOffsets offsets) {
+    nameOffsets = offsets;
   }
 
   /** For asking ahead of need, in the middle of a decision. */
@@ -403,7 +410,7 @@ public final class TreeTransaction extends Tree {
     Entry parent = touched(parentPath);
     parent.isNumbering = true;
     parent.used |= (parent.isReserved ? Aspect.COMMON_SEQUENCE : Aspect.SEQUENCE).bit();
-    long number = parent.node.children().created();
+    long number = parent.node.children().created() + nameOffsets.of(parent.node.identity().czxid());
     String path = Paths.numbered(prefix, number);
     NumberedNames names = wants.namesWith(parentPath, prefix);
     if (names.ruleOut(view, number, path) && entries.find(path) == null) {

@@ -11,6 +11,7 @@ import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.Failover;
+import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.schema.PersistentWatchRegistry;
 import io.signalbox.server.schema.RuleTable;
 import io.signalbox.server.schema.StoredFormat;
@@ -61,6 +62,8 @@ public final class TailReader implements Tail.Listener {
       long quotasChangedAt,
       long lastOrder,
       boolean hasEmbargo,
+      long sessionsEndedThrough,
+      NameOffsets nameOffsets,
       PersistentWatchRegistry.Latest noRegistrations) {}
 
   /**
@@ -279,6 +282,8 @@ public final class TailReader implements Tail.Listener {
         tables.quotas().changedAt(rows),
         RuleTable.lastOrder(rows),
         Failover.embargo(rows).isPresent(),
+        Failover.sessionsEndedThrough(rows),
+        NameOffsets.in(rows),
         tables.registrations().latest(List.of(), rows));
   }
 

@@ -1,0 +1,94 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.EPHEMERAL;
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.SEQUENTIAL;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.delete;
+import static io.signalbox.server.Client.multi;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.server.schema.Ancestry;
+import io.signalbox.server.schema.Ancestry.Cause;
+import io.signalbox.server.schema.NameOffsets;
+import io.signalbox.server.transfer.BlockingStore;
+import io.signalbox.server.transfer.Branching;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+/** Branches of a tree's history, and what begins with one. */
+class AncestryTest {
+  private static final Instant NOW = Instant.parse("2027-06-01T00:00:00Z");
+
+  private final Ancestry root = Ancestry.first(100, NOW);
+  private final Ancestry restored = root.forked(200, Cause.LOSS, 1000, 5, NOW);
+  private final Ancestry moved = restored.forked(1500, Cause.MOVE, 1500, 0, NOW);
+
+  @Test
+  void aStateDescendsOnlyFromWhatCameBeforeEachFork() {
+    assertThat(root.descendsFrom(300, root, 300)).isTrue();
+    assertThat(root.descendsFrom(300, root, 301)).isFalse();
+    assertThat(moved.descendsFrom(2000, root, 200)).isTrue();
+    assertThat(moved.descendsFrom(2000, root, 201)).isFalse();
+    assertThat(moved.descendsFrom(2000, restored, 1500)).isTrue();
+    assertThat(moved.descendsFrom(2000, restored, 1501)).isFalse();
+  }
+
+  @Test
+  void notFromAChildASiblingOrAnotherTree() {
+    Ancestry sibling = restored.forked(1500, Cause.MOVE, 1500, 0, NOW.plusMillis(1));
+
+    assertThat(root.descendsFrom(5000, restored, 1001)).isFalse();
+    assertThat(moved.descendsFrom(5000, sibling, 1501)).isFalse();
+    assertThat(moved.descendsFrom(5000, Ancestry.first(101, NOW), 101)).isFalse();
+  }
+
+  @Test
+  void eachReleaseReadsWhatTheOtherStores() {
+    Ancestry whole = moved.with(NameOffsets.NONE.skipping(7, 200));
+    Ancestry head = new Ancestry(whole.tree(), whole.branch(), 2027, 5);
+
+    assertThat(Ancestry.decodeWhole(ByteBuffer.wrap(whole.encodeWhole()))).isEqualTo(whole);
+    assertThat(Ancestry.decode(ByteBuffer.wrap(whole.encodeWhole()))).isEqualTo(head);
+    assertThat(Ancestry.decodeWhole(ByteBuffer.wrap(whole.encode()))).isEqualTo(head);
+  }
+
+  @Test
+  void noOffsetFallsHoweverManyLossesThereAre() {
+    NameOffsets offsets = NameOffsets.NONE;
+    for (int loss = 1; loss < 200; loss++) {
+      NameOffsets next = offsets.skipping(10, loss);
+      for (int czxid = 0; czxid <= 200; czxid++) {
+        assertThat(next.of(czxid))
+            .isGreaterThanOrEqualTo(offsets.of(czxid) + (czxid > loss ? 10 : 0));
+      }
+      offsets = next;
+    }
+    assertThat(offsets.steps()).hasSize(16);
+  }
+
+  @Test
+  void aBranchAfterALossSkipsNamesEndsTheSessionsAndHoldsLocksBack() {
+    Rig rig = new Rig(1, 1);
+    Client old = rig.connect(0);
+    old.must(create("/jobs", PERSISTENT), create("/jobs/", SEQUENTIAL));
+    old.cut();
+    BlockingStore store = ChangeStreamTest.blockingStore(rig, rig.clientLoop);
+    Branching branching = store.look(view -> Branching.afterLoss(view, 0, NOW));
+    store.skipPast(branching.aboveZxid());
+    store.transact(view -> view, (view, into) -> branching.write(view, 40_000, into));
+
+    assertThat(old.connect(0)).isFalse();
+    Client client = rig.connect(0);
+    client.must(create("/jobs/", SEQUENTIAL), delete("/jobs/0004600001"));
+    client.must(multi(create("/new", PERSISTENT), create("/new/", SEQUENTIAL)));
+    client.must(create("/new/", SEQUENTIAL), delete("/new/0004600000"), delete("/new/0004600001"));
+    int lock = client.send(create("/lock", EPHEMERAL));
+    rig.runFor(ofSeconds(39));
+    assertThat(client.hasReply(lock)).isFalse();
+    rig.runFor(ofSeconds(6));
+    rig.connect(0).must(create("/other-lock", EPHEMERAL));
+  }
+}
