@@ -57,7 +57,7 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
     this.loop = loop;
   }
 
-  abstract void abort(Throwable cause);
+  abstract void onWriteFailed(Throwable cause);
 
   @Override
   public void send(ByteBuffer frame) {
@@ -230,7 +230,7 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
       }
       onSent(sent);
     } catch (IOException failure) {
-      abort(failure);
+      onWriteFailed(failure);
     }
   }
 
@@ -251,7 +251,7 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
             loop.runGuarded(() -> onSent(batchBytes));
           } else {
             // Later batches must not follow a lost one.
-            abort(written.cause());
+            onWriteFailed(written.cause());
           }
         });
   }

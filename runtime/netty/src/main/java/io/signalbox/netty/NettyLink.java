@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +67,7 @@ final class NettyLink extends LinkOutput {
   private long readNanos;
   private boolean reading = true;
   private boolean answering;
+  private boolean hasFailedToWrite;
 
   /** Whether the last read is known to have emptied the socket. */
   private boolean isDrained;
@@ -269,12 +271,29 @@ final class NettyLink extends LinkOutput {
     return !reading || readAheadBytes > 0;
   }
 
+  /** What the peer sent before its reset is still in the socket, so that is read to its end. */
   @Override
-  void abort(Throwable cause) {
+  void onWriteFailed(Throwable cause) {
+    if (closed
+        || !socket().isActive()
+        || !(cause instanceof IOException)
+        || cause instanceof SSLException) {
+      abort(cause);
+    } else if (!hasFailedToWrite) {
+      LOG.debug("A write to {} failed: {}", peer, cause.toString());
+      hasFailedToWrite = true;
+      hasEndedOutput = true;
+      arrivals.noteFailure();
+      dropUnsent();
+      Farewell.linger(socket(), loop);
+    }
+  }
+
+  private void abort(Throwable cause) {
     LOG.debug("The link to {} failed: {}", peer, cause.toString());
     arrivals.noteFailure();
     socket().close();
-    loop.runGuarded(this::close);
+    loop.runGuarded(this::onEndOfInput);
   }
 
   private void read(ByteBuf input) {

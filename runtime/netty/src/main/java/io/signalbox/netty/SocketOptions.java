@@ -15,6 +15,8 @@ final class SocketOptions {
   /** Throws {@link ChannelException} if the socket has already been reset. */
   static void setUp(SocketChannel socket) {
     socket.config().setTcpNoDelay(true).setKeepAlive(true);
+    // A write that fails must leave the input to be read.
+    socket.config().setAutoClose(false);
     socket.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS);
     socket.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEP_ALIVE_SECONDS);
   }

@@ -307,6 +307,34 @@ class NettyNetworkTest {
     assertThat(server.heard.take()).isEqualTo(CLOSED);
   }
 
+  /** A short frame is written past Netty, and a long one through it. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, true", "1, false", "100000, true"})
+  void whatCameBeforeAResetArrivesThoughAWriteFailsFirst(int writtenBytes, boolean isReading)
+      throws Exception {
+    Socket peer = socket();
+    End server = accepted.take();
+    peer.getOutputStream().write(new byte[] {0, 0, 0, 1, 0});
+    assertThat(server.heard.take()).isEqualTo(ByteBuffer.allocate(1));
+    onLoop(
+        () -> {
+          server.link.setReading(isReading);
+          try (peer) {
+            peer.setTcpNoDelay(true);
+            peer.getOutputStream().write(new byte[] {0, 0, 0, 2, 0, 0});
+            peer.setSoLinger(true, 0);
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          }
+          if (writtenBytes > 0) {
+            server.link.send(ByteBuffer.allocate(0), ByteBuffer.allocate(writtenBytes));
+          }
+        });
+
+    assertThat(server.heard.take()).isEqualTo(ByteBuffer.allocate(2));
+    assertThat(server.heard.take()).isEqualTo(CLOSED);
+  }
+
   @Test
   void aTurnReadsLittleOfLongFramesHoweverManySocketsBringThem() throws Exception {
     List<SocketChannel> senders = new ArrayList<>();

@@ -43,6 +43,11 @@ final class Connection extends Inbox implements Link.Receiver {
   /** A client that runs, on a sound link, closes this soon after the last frame. */
   private static final Duration TIME_TO_CLOSE = Duration.ofSeconds(1);
 
+  /**
+   * A connection that is ending serves the calls ahead of a close for so long. Locks wait for it.
+   */
+  private static final Duration TIME_FOR_LAST_CALLS = Duration.ofSeconds(1);
+
   private State state = State.NEW;
   private @Nullable Session session;
   private final Liveness liveness;
@@ -69,6 +74,9 @@ final class Connection extends Inbox implements Link.Receiver {
   private boolean hasXidOfC;
   private boolean mayBeKazoo;
   private boolean retiring;
+
+  /** Whether a close of its session has come, be it decoded, backlogged or dropped. */
+  private boolean hasAskedToClose;
 
   /** It takes no more calls, and its client has yet to show that it has had every answer. */
   private boolean awaitsClientsClose;
@@ -135,8 +143,9 @@ final class Connection extends Inbox implements Link.Receiver {
       liveness.noteCall(nowNanos());
       receivedCalls++;
       isSettingUp = opCode == OpCode.AUTH || OpCode.isWatchList(opCode);
-      if (opCode == OpCode.CLOSE_SESSION && throttle instanceof Restraint restraint) {
-        restraint.noteAskedToClose();
+      if (opCode == OpCode.CLOSE_SESSION && !hasAskedToClose) {
+        hasAskedToClose = true;
+        limitLastCalls();
       }
       if (retiring) {
         // It is dropped, but still renews the lease that the answers ahead of it need.
@@ -223,7 +232,34 @@ final class Connection extends Inbox implements Link.Receiver {
   @Override
   public void onClosed() {
     awaitsClientsClose &= link.unsentBytes() > 0;
-    close();
+    if (hasAskedToClose && (state == State.ATTACHING || (isServing() && hasCalls()))) {
+      noteLinkClosed();
+      limitLastCalls();
+    } else {
+      close();
+    }
+  }
+
+  /**
+   * A client need not wait for its close's reply, and the C client does not. Nor does a drain wait
+   * for a long batch.
+   */
+  private void limitLastCalls() {
+    if (hasAskedToClose && (isLinkClosed() || (retiring && registry.isDraining()))) {
+      Runnable next = state == State.ATTACHING ? this::limitLastCalls : this::endSessionIfAsked;
+      registry.loop().schedule(TIME_FOR_LAST_CALLS, next);
+    }
+  }
+
+  boolean hasAskedToClose() {
+    return hasAskedToClose;
+  }
+
+  /** A close that has come is carried out, though its turn never will. */
+  private void endSessionIfAsked() {
+    if (hasAskedToClose && session != null) {
+      session.end(_ -> {});
+    }
   }
 
   EarlyWelcome earlyWelcome() {
@@ -446,9 +482,11 @@ final class Connection extends Inbox implements Link.Receiver {
     retiring = true;
     dropBacklog();
     // An answer to its handshake would start kazoo's SASL, in which a hang-up stops it for good.
-    if (state == State.NEW || (state == State.ATTACHING && !earlyWelcome().wasSent())) {
+    if (state == State.NEW
+        || (state == State.ATTACHING && !earlyWelcome().wasSent() && !hasAskedToClose)) {
       close();
     }
+    limitLastCalls();
     flush();
   }
 
@@ -478,6 +516,7 @@ final class Connection extends Inbox implements Link.Receiver {
       dropBacklog();
       outputEndedNanos = OptionalLong.of(outputEndedNanos.orElse(nowNanos()));
       link.endOutput();
+      endSessionIfAsked();
     } else {
       awaitsClientsClose = false;
       close();
@@ -513,6 +552,7 @@ final class Connection extends Inbox implements Link.Receiver {
       // A closed link would keep these bytes, and no budget would count them.
       link.abort();
     }
+    endSessionIfAsked();
     if (session != null) {
       session.stopListening();
     }

@@ -44,7 +44,6 @@ final class Restraint extends Throttle {
   private long waitedNanos;
   private Loop.@Nullable Timer deadline;
   private boolean isLookingUpOwner;
-  private boolean hasAskedToClose;
   private boolean givesUpCalls;
 
   /** Null until it first waits. */
@@ -78,11 +77,11 @@ final class Restraint extends Throttle {
       watchDeadline();
       lookForOwnDeletes(calls);
     }
-    if (admitted == 0 && hasAskedToClose && !isLookingUpOwner) {
+    if (admitted == 0 && connection.hasAskedToClose() && !isLookingUpOwner) {
       stopWaiting();
       givesUpCalls = true;
     }
-    return isWaiting() && !hasAskedToClose ? makeWayForReleases(calls) : admitted;
+    return isWaiting() && !connection.hasAskedToClose() ? makeWayForReleases(calls) : admitted;
   }
 
   /** Tells how many of the oldest calls may begin after all, given that the first is waiting. */
@@ -162,10 +161,6 @@ final class Restraint extends Throttle {
       return ErrorCode.OPERATION_TIMEOUT;
     }
     return isLeaving || givesUpCalls ? ErrorCode.CONNECTION_LOSS : null;
-  }
-
-  void noteAskedToClose() {
-    hasAskedToClose = true;
   }
 
   void bar() {

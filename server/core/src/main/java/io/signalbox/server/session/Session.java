@@ -25,6 +25,8 @@ import io.signalbox.server.write.WriteBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,8 @@ final class Session extends StepQueue {
    */
   private int bigReceipts;
 
+  private long attachedVersion;
+  private boolean isEnding;
   private boolean isProving;
   private boolean awaitsEmbargo;
   private final Router router;
@@ -105,6 +109,7 @@ final class Session extends StepQueue {
 
   /** Picks up where earlier connections left off, at a version that shows this one attached. */
   void start(long version) {
+    attachedVersion = version;
     watcher.start(version, connection.liveness()::enrolled);
   }
 
@@ -141,6 +146,10 @@ final class Session extends StepQueue {
 
   /** Takes the next step, if one is due and may begin, given that the connection is serving. */
   void advance() {
+    if (isEnding) {
+      // Each further write would abort the end.
+      return;
+    }
     if (isWatcherBusy) {
       if (watcher.advance()) {
         proveWhileRestoring();
@@ -360,12 +369,21 @@ final class Session extends StepQueue {
     beginAlone(call);
     connection.beginClosing();
     watcher.noteClosing();
-    SessionTermination.close(
-        context,
-        id,
-        epoch,
-        cursor(),
-        closed -> closed.ifPresentOrElse(this::closed, connection::close));
+    end(closed -> closed.ifPresentOrElse(this::closed, connection::close));
+  }
+
+  /** Ends the session, unless it has moved. Only the first call counts, and is told the outcome. */
+  void end(Consumer<OptionalLong> ended) {
+    if (!isEnding) {
+      isEnding = true;
+      Runnable release = connection.registry.holdDrain();
+      SessionTermination.close(
+          context,
+          id,
+          epoch,
+          Math.max(attachedVersion, cursor()),
+          ended.andThen(_ -> release.run()));
+    }
   }
 
   private void closed(long version) {
