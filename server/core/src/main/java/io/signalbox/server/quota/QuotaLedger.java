@@ -83,9 +83,10 @@ public final class QuotaLedger {
             });
   }
 
-  /** The path on which a node with this data would set a hard limit, if any. */
+  /** The path on which a node with this data would set a hard limit, for any string at all. */
   public static Optional<String> hardLimitedBy(String path, byte @Nullable [] data) {
     return Quotas.limitedBy(path)
+        .filter(limited -> limited.length() <= Quotas.MAX_PATH_CHARS && Paths.isValid(limited))
         .filter(
             limited ->
                 data != null
