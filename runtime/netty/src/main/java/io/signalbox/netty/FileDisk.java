@@ -114,6 +114,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         () -> {
           try (Stream<Path> paths = Files.list(directory)) {
             return paths
+                .filter(path -> !Files.isDirectory(path))
                 .map(path -> path.getFileName().toString())
                 .filter(name -> !name.equals(LOCK_NAME))
                 .sorted()

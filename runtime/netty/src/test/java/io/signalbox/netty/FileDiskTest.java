@@ -45,6 +45,16 @@ class FileDiskTest {
   }
 
   @Test
+  void theFoldersOfANewVolumeAreNotAmongItsFiles() throws IOException {
+    Files.createDirectory(directory.resolve("lost+found"));
+    try (FileDisk disk = FileDisk.open(directory)) {
+      disk.create("log").close();
+
+      assertThat(disk.list()).containsExactly("log");
+    }
+  }
+
+  @Test
   void onlyItsOwnerCanReadAFile() throws IOException {
     Path own = directory.resolve("new");
     try (FileDisk disk = FileDisk.open(own)) {

@@ -7,6 +7,7 @@ import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.DiskException;
 import io.signalbox.store.disk.BlockFile;
 import io.signalbox.store.disk.CorruptionException;
+import io.signalbox.store.disk.StoreFiles;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.layout.Planner;
@@ -94,14 +95,16 @@ final class Identity {
     this.isConfirmed = settings.growth() == StoreSettings.Growth.CONFIRMED_BY_CALLER;
     this.mayGrow = isConfirmed || disk.list().contains(MAY_GROW_FILE);
     this.nextSeeds = settings.seeds();
-    disk.list().stream().filter(name -> name.endsWith(BlockFile.TEMP_SUFFIX)).forEach(disk::delete);
+    StoreFiles.on(disk).stream()
+        .filter(name -> name.endsWith(BlockFile.TEMP_SUFFIX))
+        .forEach(disk::delete);
     try {
       stored = Optional.of(RECORDS.decode(BlockFile.readFirstBlock(disk, FILE)));
       stored.ifPresent(this::requireOwn);
       layout().ifPresent(Layout::requireSupportedFormat);
     } catch (CorruptionException missingOrCorrupt) {
       if (settings.seeds().equals(List.of(settings.address()))
-          && !disk.list().stream().allMatch(MAY_GROW_FILE::equals)) {
+          && !StoreFiles.on(disk).stream().allMatch(MAY_GROW_FILE::equals)) {
         throw missingOrCorrupt;
       }
     }

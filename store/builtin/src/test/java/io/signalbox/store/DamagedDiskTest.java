@@ -10,6 +10,7 @@ import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.DiskException;
+import io.signalbox.store.disk.BlockFile;
 import io.signalbox.store.protocol.StoreTuning;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -233,6 +234,24 @@ class DamagedDiskTest {
     story.awaitCaughtUp();
     assertThat(disk.list()).noneMatch(it -> it.startsWith("damaged-"));
     story.assertNothingLost();
+  }
+
+  @Test
+  void filesOfOthersAreLeftAloneOnANewDiskAndOnAUsedOne() {
+    Story story = new Story(1, SimulatedCluster.TINY);
+    story.cluster.crash();
+    story.cluster.wipe(0);
+    List<String> others = List.of(".keep", "notes.draft", "order.log.000000000001.bak");
+    others.forEach(name -> BlockFile.write(story.cluster.disks[0], name, List.of()));
+    story.cluster.restart();
+    story.awaitCaughtUp();
+    story.client = story.cluster.connect();
+    story.write(5);
+
+    story.cluster.crash();
+    story.cluster.restart();
+    story.assertNothingLost();
+    assertThat(story.cluster.disks[0].list()).containsAll(others);
   }
 
   private static Story crashedAfterWriting(int nodes, int idleMillis) {

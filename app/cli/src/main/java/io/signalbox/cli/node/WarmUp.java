@@ -20,6 +20,7 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.Mark;
 import io.signalbox.runtime.Network;
+import io.signalbox.store.disk.StoreFiles;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -97,7 +98,7 @@ public final class WarmUp {
   /** A store node with this much on its disk has seconds of real work to do before it serves. */
   static boolean isDoneByReplay(Disk disk) {
     long bytes = 0;
-    for (String name : disk.list()) {
+    for (String name : StoreFiles.on(disk)) {
       try (Disk.File file = disk.open(name)) {
         bytes += file.size();
       }
