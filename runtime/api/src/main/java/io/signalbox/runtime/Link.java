@@ -126,14 +126,6 @@ public interface Link {
   }
 
   /**
-   * Whether the peer closed in answer to {@link #endOutput}, having taken all before it. A reset
-   * does not count, nor a close that crossed ours. Ask in {@link Receiver#onClosed}.
-   */
-  default boolean wasClosedInOrder() {
-    return false;
-  }
-
-  /**
    * Makes the peer see a reset where it would have seen a close in order. That is for a receiver
    * which has dropped frames, as the kernel does it for one that has left them unread.
    */

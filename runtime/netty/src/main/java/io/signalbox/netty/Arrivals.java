@@ -20,15 +20,9 @@ final class Arrivals {
   /** Linux's numbers for TIME_WAIT, CLOSE, CLOSE_WAIT, LAST_ACK and CLOSING. */
   private static final Set<Integer> STATES_AFTER_PEERS_CLOSE = Set.of(6, 7, 8, 9, 11);
 
-  /** TIME_WAIT and CLOSE, in which the peer has acknowledged our end and sent its own. */
-  private static final Set<Integer> STATES_AFTER_BOTH_ENDS = Set.of(6, 7);
-
   /** Linux's tcp_info through tcpi_notsent_bytes, which Netty's copy of it stops short of. */
   private static final RawUnixChannelOption TCP_INFO =
       new RawUnixChannelOption("TCP_INFO", 6, 11, 148);
-
-  private static final RawUnixChannelOption SO_ERROR =
-      new RawUnixChannelOption("SO_ERROR", 1, 4, Integer.BYTES);
 
   private static final int SEGMENT_BYTES_AT = 16;
   private static final int UNACKNOWLEDGED_SEGMENTS_AT = 24;
@@ -38,8 +32,6 @@ final class Arrivals {
   private long lastDataNanos;
 
   private long askedForReadNanos;
-  private boolean hasPeerEnded;
-  private boolean wasClosedInOrder;
 
   /** How long ago, at least, all that has been read had come. */
   long silentNanos(SocketChannel socket, long readNanos) {
@@ -68,29 +60,6 @@ final class Arrivals {
   /** Whether the end of the peer's data is known to have come. */
   static boolean hasEnded(SocketChannel socket) {
     return info(socket).filter(it -> STATES_AFTER_PEERS_CLOSE.contains(it.state())).isPresent();
-  }
-
-  /**
-   * Looks how the peer has ended, if it has, given that this side has ended its output. Netty
-   * closes the socket before it tells of that, so this must follow each run of reads.
-   */
-  void lookForPeersEnd(SocketChannel socket) {
-    if (!hasPeerEnded
-        && info(socket).filter(it -> STATES_AFTER_BOTH_ENDS.contains(it.state())).isPresent()) {
-      hasPeerEnded = true;
-      // No read reports a reset that has followed the peer's end.
-      wasClosedInOrder = ask(socket, SO_ERROR).filter(error -> error.getInt(0) == 0).isPresent();
-    }
-  }
-
-  /** A read or a write has failed, as it does at a reset. */
-  void noteFailure() {
-    hasPeerEnded = true;
-    wasClosedInOrder = false;
-  }
-
-  boolean wasClosedInOrder() {
-    return wasClosedInOrder;
   }
 
   /** What the kernel has yet to send or to have acknowledged, at most. Zero if it does not tell. */

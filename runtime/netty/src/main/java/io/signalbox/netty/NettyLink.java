@@ -216,11 +216,6 @@ final class NettyLink extends LinkOutput {
   }
 
   @Override
-  public boolean wasClosedInOrder() {
-    return arrivals.wasClosedInOrder();
-  }
-
-  @Override
   public void resetAtClose() {
     SocketOptions.resetAtClose(socket());
   }
@@ -283,7 +278,6 @@ final class NettyLink extends LinkOutput {
       LOG.debug("A write to {} failed: {}", peer, cause.toString());
       hasFailedToWrite = true;
       hasEndedOutput = true;
-      arrivals.noteFailure();
       dropUnsent();
       Farewell.linger(socket(), loop);
     }
@@ -291,7 +285,6 @@ final class NettyLink extends LinkOutput {
 
   private void abort(Throwable cause) {
     LOG.debug("The link to {} failed: {}", peer, cause.toString());
-    arrivals.noteFailure();
     socket().close();
     loop.runGuarded(this::onEndOfInput);
   }
@@ -428,9 +421,6 @@ final class NettyLink extends LinkOutput {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-      if (hasEndedOutput && !closed) {
-        arrivals.lookForPeersEnd(socket());
-      }
       if (hasYielded) {
         hasYielded = false;
         readOn();

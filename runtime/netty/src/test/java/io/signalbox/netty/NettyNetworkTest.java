@@ -243,31 +243,6 @@ class NettyNetworkTest {
       assertThat(server.heard.take()).isEqualTo(ByteBuffer.allocate(1));
     }
     assertThat(server.heard.take()).isEqualTo(CLOSED);
-    onLoop(
-        () -> assertThat(server.link.wasClosedInOrder()).isEqualTo(transport == Transport.EPOLL));
-  }
-
-  /** With few bytes its machine takes them all and the end, and with many it does not. */
-  @ParameterizedTest
-  @CsvSource({"1, false", "8000, false", "8000, true"})
-  void aPeerThatLeavesFramesUnreadHasNotClosedInOrder(int frames, boolean endsItsOutputFirst)
-      throws Exception {
-    End server;
-    try (Socket peer = socket()) {
-      server = accepted.take();
-      sendAndEnd(server, frames);
-      assertThat(peer.getInputStream().read()).isZero();
-      // Otherwise Java ends its output as it closes.
-      peer.setSoLinger(frames == 1, 0);
-      if (endsItsOutputFirst) {
-        peer.shutdownOutput();
-        assertThat(server.heard.take()).isEqualTo(CLOSED);
-      }
-    }
-    if (!endsItsOutputFirst) {
-      assertThat(server.heard.take()).isEqualTo(CLOSED);
-    }
-    onLoop(() -> assertThat(server.link.wasClosedInOrder()).isFalse());
   }
 
   @Test

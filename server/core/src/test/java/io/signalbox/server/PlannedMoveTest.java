@@ -12,24 +12,25 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.signalbox.fakes.ModelStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A client that closes when its server has said all has had its events, though it only listens. */
+/** Only the zxid of a reply confirms events, however a connection ends. */
 class PlannedMoveTest extends MovingWatcher {
   /** With nine others the events are in the shared feed. */
   @ParameterizedTest
   @CsvSource({"0, 1, false", "0, 120, false", "9, 1, false", "9, 120, true"})
-  void aDrainRepeatsNoEventAndLosesNone(int others, int idleSeconds, boolean likeGo) {
+  void aDrainRepeatsNoEventThatAReplyHasFollowedAndLosesNone(
+      int others, int idleSeconds, boolean likeGo) {
     watcher.likeGo = likeGo;
     moveWith(watcher.setWatches(NONE, NONE, NONE));
     crowd(others, addWatch("/a", true));
     watcher.must(addWatch("/a", true));
     writer.must(times(300, i -> create("/a/" + i, PERSISTENT)));
+    watcher.must(exists("/", false));
     rig.runFor(ofSeconds(idleSeconds));
 
     var _ = drain(2);
@@ -40,33 +41,24 @@ class PlannedMoveTest extends MovingWatcher {
     assertThat(watcher.events()).hasSize(301).doesNotHaveDuplicates().endsWith("DATA_CHANGED /a");
   }
 
-  @Test
-  void notEvenIfTheServerEndsAsSoonAsItHasDrainedOrTheClientMovesOnAgain() {
+  /** The first client stands for a proxy, which takes the event and closes both sides in order. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "10, false", "10, true"})
+  void neitherACloseNorPingsNorAPromptReturnConfirmAnEvent(int idleSeconds, boolean likeGo) {
     hearOfAChange();
-    rig.store.setMaxDelay(ofMillis(100));
+    Client behind = watcher.sameSession(watcher.lastZxid);
+    behind.likeGo = likeGo;
+    rig.runFor(ofSeconds(idleSeconds));
 
     rig.await(drain(1)::isDone);
-    rig.server(1).kill();
-    listenAt(2);
-    watcher.cut();
-    listenAt(0);
+    behind.connect(2);
+    behind.must(behind.setPersistentWatches(NONE, List.of("/a")), exists("/", false));
 
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+    assertThat(behind.events()).containsExactly("DATA_CHANGED /a");
   }
 
   @Test
-  void aClientThatIsBackAtOnceIsNotTooQuickForThat() {
-    hearOfAChange();
-
-    var _ = drain(1);
-    rig.await(() -> !watcher.isConnected());
-    listenAt(2);
-
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
-  }
-
-  @Test
-  void changesDuringTheDrainComeOnceAndInOrder() {
+  void changesDuringTheDrainAllComeInOrder() {
     writer.must(create("/a/x", PERSISTENT));
     watcher.must(addWatch("/a", true));
     for (int i = 0; i < 200; i++) {
@@ -78,6 +70,7 @@ class PlannedMoveTest extends MovingWatcher {
     }
     writer.must(exists("/", false));
     rig.await(() -> !watcher.isConnected());
+    watcher.frames.clear();
     listenAt(2);
 
     assertThat(watcher.frames.stream().filter(Client.Frame::isEvent).map(Client.Frame::zxid))
@@ -156,53 +149,9 @@ class PlannedMoveTest extends MovingWatcher {
     assertThat(behind.events()).containsExactly("DATA_CHANGED /a");
   }
 
+  /** None of its later connections lasts long enough to trim its log. */
   @Test
-  void aClientThatStayedLongAfterItsLastEventMayWaitForAServer() {
-    hearOfAChange();
-    rig.runFor(ofSeconds(10));
-    rig.await(drain(1)::isDone);
-    rig.runFor(ofSeconds(5));
-
-    listenAt(2);
-
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
-  }
-
-  /** The Java client pauses for up to two seconds, however long ago it pinged. */
-  @ParameterizedTest
-  @CsvSource({"0", "1000", "2000", "3000"})
-  void aClientThatPausesBeforeItDialsIsNotTooLate(int idleMillis) {
-    hearOfAChange();
-    rig.runFor(ofMillis(idleMillis));
-    var _ = drain(1);
-    rig.await(() -> !watcher.isConnected());
-    rig.runFor(ofSeconds(2));
-
-    listenAt(2);
-
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
-  }
-
-  @Test
-  void aStoreThatIsTooSlowForThatOnlyRepeatsEventsAndHoldsUpNoDrain() {
-    hearOfAChange();
-    ModelStore.Hold note =
-        rig.store.holdNext(
-            it ->
-                it.mutations().stream().anyMatch(m -> m.leastKey().toString().endsWith("\\xffe")));
-
-    CompletableFuture<Boolean> clean = drain(1);
-    rig.await(note::hasCaught);
-    listenAt(2);
-    rig.runFor(ofSeconds(2));
-
-    assertThat(clean).isCompletedWithValue(true);
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /a");
-  }
-
-  /** None of its later connections sends it an event, or lasts long enough to trim its log. */
-  @Test
-  void whatHasArrivedIsNotTakenForLostIfTheClientThenKeepsMoving() {
+  void whatWasSentIsNotTakenForLostIfTheClientThenKeepsMoving() {
     hearOfAChange();
     rig.await(drain(1)::isDone);
 
@@ -212,7 +161,8 @@ class PlannedMoveTest extends MovingWatcher {
       rig.runFor(ofSeconds(2));
     }
 
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+    assertThat(watcher.isConnected()).isTrue();
+    assertThat(watcher.events()).containsOnly("DATA_CHANGED /a");
   }
 
   private void hearOfAChange() {

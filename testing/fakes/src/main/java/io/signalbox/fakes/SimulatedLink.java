@@ -40,8 +40,6 @@ final class SimulatedLink implements Link {
   private boolean peerClosed;
   private boolean hasEndedOutput;
   private boolean hasLargeBuffer;
-  private boolean hasReadToTheEnd;
-  private boolean resetsAtClose;
   private boolean closed;
 
   SimulatedLink(Simulation simulation, SimulatedNetwork network, Address local) {
@@ -131,16 +129,6 @@ final class SimulatedLink implements Link {
   }
 
   @Override
-  public boolean wasClosedInOrder() {
-    return hasEndedOutput && peerClosed && other.hasReadToTheEnd && !other.resetsAtClose;
-  }
-
-  @Override
-  public void resetAtClose() {
-    resetsAtClose = true;
-  }
-
-  @Override
   public Address peer() {
     return other.local;
   }
@@ -180,8 +168,6 @@ final class SimulatedLink implements Link {
   }
 
   void reset() {
-    resetsAtClose = true;
-    other.resetsAtClose = true;
     inFlight.removeIf(packet -> packet.kind() == Kind.FRAME);
     other.inFlight.removeIf(packet -> packet.kind() == Kind.FRAME);
     close();
@@ -296,7 +282,6 @@ final class SimulatedLink implements Link {
       }
     }
     if (peerClosed) {
-      hasReadToTheEnd |= reading && !closed;
       close();
     }
   }

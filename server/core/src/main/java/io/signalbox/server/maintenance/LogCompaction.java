@@ -62,7 +62,7 @@ final class LogCompaction {
   /** The last of the newest for which there was no room. It may be amid the events of a multi. */
   private LogPosition crowdedOut = new LogPosition.EndOf(0);
 
-  private LogPosition sentThrough = new LogPosition.EndOf(0);
+  private long sentThrough;
   private long lostZxid;
 
   LogCompaction(
@@ -90,12 +90,8 @@ final class LogCompaction {
         progress -> {
           trimmedZxid = progress.trimmedThrough;
           afterZxid = Math.max(received, trimmedZxid);
-
-          LogPosition sent =
-              new LogPosition.EndOf(Math.max(afterZxid, progress.marks.sentThrough()));
-          LogPosition arrived = progress.marks.arrivedThrough();
-          sentThrough = sent.compareTo(arrived) >= 0 ? sent : arrived;
-          newestAfter = Math.max(progress.marks.newestAfter(), arrived.zxid() - 1);
+          sentThrough = Math.max(afterZxid, progress.marks.sentThrough());
+          newestAfter = progress.marks.newestAfter();
           if (afterZxid >= dueThrough) {
             finished.run();
           } else {
@@ -154,7 +150,7 @@ final class LogCompaction {
       return Long.MAX_VALUE;
     }
     return watch.isPersistent()
-        ? Math.max(afterZxid, Math.min(newestAfter, sentThrough.zxid() - 1))
+        ? Math.max(afterZxid, Math.min(newestAfter, sentThrough - 1))
         : afterZxid;
   }
 
@@ -173,7 +169,7 @@ final class LogCompaction {
       if (!watches.contains(watch)) {
         continue;
       }
-      if (watch.isPersistent() && change.compareTo(sentThrough) <= 0) {
+      if (watch.isPersistent() && change.zxid() <= sentThrough) {
         noteSent(change);
       } else if (change.zxid() > afterZxid && (watch.isPersistent() || !hasItsAcl(change))) {
         lostZxid = Math.max(lostZxid, change.zxid());

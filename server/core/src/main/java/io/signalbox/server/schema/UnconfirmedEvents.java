@@ -34,9 +34,10 @@ public final class UnconfirmedEvents {
   private static final byte LOST = 'c';
   private static final byte SHED = 'd';
 
-  /** These two begin with a zero, since servers of 0.3 take an unknown mark for a loss. */
+  /** Servers of 0.4 took a close to confirm events, and left this mark. It proves nothing. */
   private static final byte ARRIVED = 'e';
 
+  /** It begins with a zero, since servers of 0.3 take an unknown mark for a loss. */
   private static final byte NEWEST = 'f';
 
   /** A tally has room for two counts that servers of 0.3 go by. This tells them of none. */
@@ -49,34 +50,8 @@ public final class UnconfirmedEvents {
    * @param newestAfter the newest few kB of those are after this one
    * @param mustHaveSeen a client that has seen less may be owed an event that is no longer kept
    * @param shedThrough the same, for its persistent watches only
-   * @param arrivedThrough the client has had the events of its persistent watches through here
-   * @param repliedZxid that of the last reply before the close which showed that
    */
-  public record Marks(
-      long sentThrough,
-      long newestAfter,
-      long mustHaveSeen,
-      long shedThrough,
-      LogPosition arrivedThrough,
-      long repliedZxid,
-      Close close) {
-    /** A client that lacks that reply did not close, but a proxy did which had dropped frames. */
-    public LogPosition arrivedAt(long clientsZxid) {
-      return clientsZxid > 0 && clientsZxid >= repliedZxid
-          ? arrivedThrough
-          : new LogPosition.EndOf(0);
-    }
-  }
-
-  /**
-   * A close in order, which a proxy may have made for a client that it could no longer reach.
-   *
-   * @param version one that the store had given out by then
-   * @param returnNanos it was the client's own if that is back within so long
-   */
-  public record Close(long version, long returnNanos) {
-    public static final Close OWN = new Close(0, Long.MAX_VALUE);
-  }
+  public record Marks(long sentThrough, long newestAfter, long mustHaveSeen, long shedThrough) {}
 
   private final Versionstamps versionstamps;
 
@@ -184,14 +159,6 @@ public final class UnconfirmedEvents {
     }
   }
 
-  public void noteArrived(
-      long session, LogPosition last, long repliedZxid, Close close, TransactionBuilder into) {
-    ByteBuffer place = ByteBuffer.allocate(4 * Long.BYTES + Integer.BYTES);
-    place.putLong(last.zxid()).putInt(last.ordinal()).putLong(repliedZxid);
-    place.putLong(close.version).putLong(close.returnNanos);
-    into.add(versionstamps.set(Keyspace.log(session).append(MARK, ARRIVED), 0, place.array()));
-  }
-
   public RangeRead<Marks> marks(long session) {
     return new RangeRead<>(
         Range.startingWith(Keyspace.log(session).append(MARK)), RangeRead.ALL, this::decode);
@@ -202,9 +169,6 @@ public final class UnconfirmedEvents {
     long newestAfter = 0;
     long mustHaveSeen = 0;
     long shedThrough = 0;
-    LogPosition arrivedThrough = new LogPosition.EndOf(0);
-    long repliedZxid = 0;
-    Close close = Close.OWN;
     for (Row row : rows) {
       ByteBuffer value = ByteBuffer.wrap(row.value());
       long zxid = versionstamps.get(value);
@@ -215,16 +179,11 @@ public final class UnconfirmedEvents {
         }
         case NEWEST -> newestAfter = value.getLong() == sentThrough ? value.getLong() : sentThrough;
         case SHED -> shedThrough = zxid;
-        case ARRIVED -> {
-          arrivedThrough = new LogPosition.At(value.getLong(), value.getInt());
-          repliedZxid = value.getLong();
-          close = new Close(value.getLong(), value.getLong());
-        }
+        case ARRIVED -> {}
         default -> mustHaveSeen = Math.max(mustHaveSeen, zxid);
       }
     }
-    return new Marks(
-        sentThrough, newestAfter, mustHaveSeen, shedThrough, arrivedThrough, repliedZxid, close);
+    return new Marks(sentThrough, newestAfter, mustHaveSeen, shedThrough);
   }
 
   public void noteTally(long session, Tally tally, TransactionBuilder into) {

@@ -33,9 +33,6 @@ final class Deadlines {
   /** The Java client sleeps for up to this long before it tries its next server. */
   private static final long TIME_TO_MOVE = MILLISECONDS.toNanos(1000);
 
-  /** A client that has seen its connection end is back by then, even if one server is down. */
-  static final long PROMPT_RETURN = 3 * TIME_TO_MOVE;
-
   /** A ping comes up to this much late. kazoo's comes early, by up to twice as much. */
   private static final long PING_JITTER = MILLISECONDS.toNanos(300);
 

@@ -9,10 +9,8 @@ import io.signalbox.server.expiry.SessionTermination;
 import io.signalbox.server.read.Reads;
 import io.signalbox.server.schema.BatchId;
 import io.signalbox.server.schema.ChangeFeeds;
-import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Sessions;
-import io.signalbox.server.schema.UnconfirmedEvents.Close;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
@@ -440,10 +438,6 @@ final class Session extends StepQueue {
 
   /** The connection has closed. */
   void stopListening() {
-    if (connection.arrivedThrough().orElse(null) instanceof LogPosition last
-        && connection.liveness().judgeClose().orElse(null) instanceof Close close) {
-      watcher.noteArrived(last, close, connection.registry::holdDrain);
-    }
     watcher.close();
   }
 }

@@ -4,7 +4,6 @@ import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.schema.Change;
-import io.signalbox.server.schema.UnconfirmedEvents.Close;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.watch.WatchClient;
 import io.signalbox.server.watch.Watcher;
@@ -76,11 +75,6 @@ record WatchingClient(Session session, Connection connection, Lease lease) imple
   @Override
   public void close() {
     connection.close();
-  }
-
-  @Override
-  public boolean hasReturnedAfter(Close close) {
-    return connection.liveness().hasReturnedAfter(close);
   }
 
   @Override

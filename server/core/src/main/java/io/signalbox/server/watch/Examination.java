@@ -7,12 +7,10 @@ import io.signalbox.protocol.Request.SetWatches;
 import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds;
-import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
-import io.signalbox.server.schema.UnconfirmedEvents;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
@@ -45,14 +43,12 @@ final class Examination {
    */
   private record Findings(
       long trimmedZxid,
-      LogPosition arrivedThrough,
       List<@Nullable Change> evident,
       int nodesRead,
       boolean trustsLogs,
       boolean hasLostTrack) {}
 
   private final StoreContext context;
-  private final Watcher watcher;
   private final SessionWatches watches;
   private final Restoration restoration;
   private final long session;
@@ -79,7 +75,6 @@ final class Examination {
       List<Listed> listed,
       boolean isLong) {
     this.context = watcher.context;
-    this.watcher = watcher;
     this.watches = watcher.watches;
     this.restoration = restoration;
     this.session = watcher.identity.session();
@@ -161,12 +156,10 @@ final class Examination {
         canTell
             && (view.get(marks).mustHaveSeen() > sinceZxid
                 || sharedTrimmed > Math.max(had, trimmed));
-    LogPosition arrived =
-        canTell ? watcher.arrivedAt(view.get(marks), sinceZxid) : new LogPosition.EndOf(0);
     List<@Nullable Change> evident = new ArrayList<>();
     if (isLong && view.misses() != misses) {
       // Those rows will tell whether any node need be read.
-      return new Findings(trimmed, arrived, evident, 0, false, false);
+      return new Findings(trimmed, evident, 0, false, false);
     }
     boolean isLost = false;
     int nodes = 0;
@@ -175,7 +168,7 @@ final class Examination {
       boolean wasMissing = named.wasMissing();
       if (each.watch.isPersistent()) {
         evident.add(null);
-        isLost |= canTell && lacksEvents(view.get(marks), sharedTrimmed > Math.max(had, trimmed));
+        isLost |= isTooFarBehind || (canTell && view.get(marks).shedThrough() > sinceZxid);
       } else if (trustsLogs && each.isLoggedSince(sinceZxid)) {
         evident.add(null);
       } else if (nodes++ < pageSize.items()) {
@@ -189,14 +182,7 @@ final class Examination {
         break;
       }
     }
-    return new Findings(trimmed, arrived, evident, nodes, trustsLogs, isLost);
-  }
-
-  /** For a persistent watch. What is known to have arrived need not have been kept. */
-  private boolean lacksEvents(UnconfirmedEvents.Marks marks, boolean lacksSharedFeed) {
-    return lacksSharedFeed
-        || marks.mustHaveSeen() > sinceZxid
-        || marks.shedThrough() > Math.max(sinceZxid, watcher.arrivedAt(marks, sinceZxid).zxid());
+    return new Findings(trimmed, evident, nodes, trustsLogs, isLost);
   }
 
   private LocalSubscription localOf(Listed named) {
@@ -243,9 +229,6 @@ final class Examination {
       LocalSubscription local = localOf(listed.get(examined++));
       long since = evident == null ? sinceZxid : Math.min(sinceZxid, evident.zxid() - 1);
       boolean restored = local.isRestoredSince(sinceZxid);
-      if (local.isRestored()) {
-        local.noteToldThrough(findings.arrivedThrough);
-      }
       if (watches.armListed(local, since)) {
         if (evident != null) {
           watches.add(evident);

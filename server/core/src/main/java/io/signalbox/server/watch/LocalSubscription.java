@@ -150,11 +150,6 @@ final class LocalSubscription {
     }
   }
 
-  /** Whether a client that holds it may lack an event that this connection has passed over. */
-  boolean mayLackEvents() {
-    return withheld || (is(State.IDLE) && goneAt == Long.MAX_VALUE);
-  }
-
   /** A one-shot watch has been sent its event. */
   void noteSent(Change event) {
     switch (event.type()) {

@@ -136,7 +136,7 @@ final class Resubscription {
     } else if (page.hasEvents) {
       readEvents(new LogPosition.EndOf(lastZxidSeen));
     } else {
-      readArrived();
+      watcher.resume(all, trimmedZxid, version);
     }
   }
 
@@ -155,22 +155,7 @@ final class Resubscription {
     } else if (events.size() == pageRows) {
       readEvents(events.getLast());
     } else {
-      readArrived();
-    }
-  }
-
-  /** A late lister's watches may fire before their Examination, which tells this to the others. */
-  private void readArrived() {
-    if (watcher.identity.handshake().hasReadOnlyByte() || !watcher.watches.hasHadPersistent()) {
       watcher.resume(all, trimmedZxid, version);
-      return;
     }
-    var marks = tables.unconfirmed().marks(session);
-    read(
-        view -> watcher.arrivedAt(view.get(marks), lastZxidSeen),
-        arrived -> {
-          watcher.watches.all().forEach(local -> local.noteToldThrough(arrived));
-          watcher.resume(all, trimmedZxid, version);
-        });
   }
 }

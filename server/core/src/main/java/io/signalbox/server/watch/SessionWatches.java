@@ -389,13 +389,6 @@ final class SessionWatches implements HeldWatches {
     return hasUndelivered() && changes().element().compareTo(last) <= 0;
   }
 
-  /** Whether no persistent watch is still owed a change through the position. */
-  boolean hasToldAllThrough(LogPosition last) {
-    return !hasUndeliveredThrough(last)
-        && (knownThrough == null || knownThrough.compareTo(last) >= 0)
-        && all().stream().noneMatch(local -> local.watch.isPersistent() && local.mayLackEvents());
-  }
-
   /** Null holds nothing back. */
   void holdBackAfter(@Nullable LogPosition last) {
     knownThrough = last;

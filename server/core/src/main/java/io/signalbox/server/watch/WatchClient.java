@@ -3,7 +3,6 @@ package io.signalbox.server.watch;
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Reply;
 import io.signalbox.server.schema.Change;
-import io.signalbox.server.schema.UnconfirmedEvents.Close;
 import io.signalbox.server.schema.Watch;
 import java.util.List;
 import java.util.OptionalLong;
@@ -50,9 +49,6 @@ public interface WatchClient {
 
   /** The highest zxid of this connection's replies. */
   long answeredZxid();
-
-  /** Whether it came back as soon as one that had seen that close would. */
-  boolean hasReturnedAfter(Close close);
 
   /** For how long it has been heard from. */
   long processedNanos();

@@ -9,18 +9,11 @@ import io.signalbox.runtime.Invariant;
 import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
-import io.signalbox.server.schema.LogPosition;
-import io.signalbox.server.schema.TransactionBuilder;
-import io.signalbox.server.schema.UnconfirmedEvents.Close;
-import io.signalbox.server.schema.UnconfirmedEvents.Marks;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,8 +69,6 @@ public final class Watcher {
 
   /** Null unless its watches are being restored. */
   private @Nullable Restoration restoration;
-
-  private boolean hasConfirmedClose;
 
   /** Null unless some of its subscriptions may still name another feed. */
   private @Nullable Redirection redirection;
@@ -429,46 +420,6 @@ public final class Watcher {
   /** The session has ended at its client's wish. */
   public void noteSessionClosed() {
     abandoned.noteClosed();
-  }
-
-  /**
-   * Before {@link #close}: the client has had every frame through an event. The next connection's
-   * replay to persistent watches begins after that, unless it gets there first.
-   *
-   * @param pending is called if there is a commit to wait for, and gives what to run after it
-   */
-  public void noteArrived(LogPosition last, Close close, Supplier<Runnable> pending) {
-    Optional<Watch> anchor = watches.held().filter(Watch::isPersistent).findFirst();
-    if (anchor.isPresent() && watches.hasToldAllThrough(last)) {
-      writeArrived(anchor.get(), last, client.answeredZxid(), close, pending.get());
-    }
-  }
-
-  /**
-   * Through where an earlier connection's events have arrived. If only this one's prompt handshake
-   * shows that, it says so in the store, once, for the connections after it.
-   */
-  LogPosition arrivedAt(Marks marks, long clientsZxid) {
-    LogPosition arrived = marks.arrivedAt(client.hasReturnedAfter(marks.close()) ? clientsZxid : 0);
-    if (arrived.zxid() > 0 && !marks.close().equals(Close.OWN) && !hasConfirmedClose) {
-      hasConfirmedClose = true;
-      watches.all().stream()
-          .filter(it -> it.watch.isPersistent())
-          .findFirst()
-          .ifPresent(
-              it -> writeArrived(it.watch, arrived, marks.repliedZxid(), Close.OWN, () -> {}));
-    }
-    return arrived;
-  }
-
-  private void writeArrived(
-      Watch anchor, LogPosition last, long repliedZxid, Close close, Runnable done) {
-    long session = identity.session();
-    Consumer<TransactionBuilder> note =
-        into -> context.tables().unconfirmed().noteArrived(session, last, repliedZxid, close, into);
-    context
-        .transactionRunner()
-        .submit(new PartingNote(session, anchor, client.cursor(), note, done));
   }
 
   /** The connection has ended. */

@@ -284,12 +284,6 @@ class StoredBytesTest {
         });
     show("The mark of shed events", into -> tables.unconfirmed().noteShed(SESSION, OLD_ZXID, into));
     List<Change> last = List.of(new Change(OLD_ZXID, 3, EventType.DELETED, "/a/b", ACL));
-    show(
-        "The last that arrived",
-        into ->
-            tables
-                .unconfirmed()
-                .noteArrived(SESSION, last.getFirst(), 7, new UnconfirmedEvents.Close(5, 6), into));
     var copy = LogPack.folding(last, Release.FORMAT_0_3);
     show("A copy of those", into -> tables.unconfirmed().keepFolded(SESSION, copy, into));
     show(
