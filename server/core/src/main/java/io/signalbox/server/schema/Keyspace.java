@@ -97,6 +97,8 @@ import java.nio.ByteBuffer;
  *                 c               its tree, its branch, where that forked  Ancestry
  * G     stream    a               how many batches it has loaded
  *       standby   a, b session    whom it follows, how far; a timeout      StandbyTable
+ *                 c, d number, e  its standing; a half-applied             StandbyTable
+ *                                 transaction; the primary's answers
  * b               a               the backup that is running               BackupChangeLog
  *       lease     a               vs of its last sign of life
  * B     stripe    a vs number     nodes and sessions that changed
@@ -104,6 +106,7 @@ import java.nio.ByteBuffer;
  *       standby   a               the same for the standby
  *       parcels   a               vs, version and time of their last fence
  *       timeout   a               the longest that any server grants       Failover
+ *       stopping  a               a promotion's stop that is not final     TentativeStop
  *       stripe    b               bytes ever appended
  *                 c version id n  a chunk of changes that were sent ahead
  *                 l vs number     a chunk of a transaction's changes

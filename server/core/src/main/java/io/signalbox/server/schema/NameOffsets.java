@@ -58,11 +58,12 @@ public record NameOffsets(List<Step> steps) {
   }
 
   public static NameOffsets in(List<Row> markers) {
-    return markers.stream()
-        .filter(it -> it.key().equals(MARKER))
-        .findAny()
-        .map(it -> decode(it.valueBuffer()))
-        .orElse(NONE);
+    for (int i = 0; i < markers.size(); i++) {
+      if (markers.get(i).key().equals(MARKER)) {
+        return decode(markers.get(i).valueBuffer());
+      }
+    }
+    return NONE;
   }
 
   void announce(TransactionBuilder into) {
