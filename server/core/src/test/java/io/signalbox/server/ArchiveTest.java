@@ -393,7 +393,7 @@ class ArchiveTest {
     Ancestry own = BackupNote.ancestryOf(archiving.store, now);
     switch (kind) {
       case "unrelated" -> BackupNote.ancestryOf(elsewhere.store, now);
-      case "restored" -> other.commit(own.restored(1, 0, now)::write);
+      case "restored" -> other.commit(own.forked(0, Ancestry.Cause.LOSS, 1, 0, now)::write);
       case "moved" -> other.commit(own::write);
       default -> {}
     }

@@ -48,6 +48,13 @@ final class Archiving implements Archiver.Host, Folder {
     this.clock = () -> Instant.ofEpochMilli(rig.now().plus(clockAhead).toMillis());
   }
 
+  /** The same files, for an archiver of another store. */
+  Archiving movedTo(Rig other) {
+    Archiving moved = new Archiving(other);
+    moved.files.putAll(files);
+    return moved;
+  }
+
   /** In place of any earlier one, which is as good as killed. */
   Archiving start() throws IOException {
     archiver = new Archiver(store, this, keep, clock, rig.simulation.random(), this);

@@ -97,9 +97,7 @@ class CheckedPromotionTest {
   @Test
   void aStandbyThatIsLostJustAfterTheStopLetsThePrimaryServeAgain() {
     assertThatThrownBy(
-            () ->
-                regions.promote(
-                    "The primary is stopped", () -> regions.second.store.setOutage(true)))
+            () -> regions.promote("Stopping", () -> regions.second.store.setOutage(true)))
         .hasMessageContaining("taken back");
 
     int server = regions.primary.startServer();
@@ -113,8 +111,7 @@ class CheckedPromotionTest {
 
   @Test
   void aPromotionWhoseStopWasTakenBackDoesNotGoOn() {
-    assertThatThrownBy(
-            () -> regions.promote("The primary is stopped", () -> Standby.turnOff(regions.far())))
+    assertThatThrownBy(() -> regions.promote("Stopping", () -> Standby.turnOff(regions.far())))
         .hasMessageContaining("has not kept the changes");
 
     regions.primary.connect(regions.primary.startServer()).must(create("/later", PERSISTENT));
@@ -153,6 +150,13 @@ class CheckedPromotionTest {
 
     assertThatThrownBy(() -> regions.promotion().afterLosing(Duration.ZERO, silence))
         .hasMessageContaining("it is not down");
+  }
+
+  @Test
+  void aPrimaryThatAnswersTooSlowlyIsNotStopped() {
+    assertThatThrownBy(() -> regions.promotion().afterStopping(regions.far(ofSeconds(2))))
+        .hasMessageContainingAll("too slowly", "left as it is");
+    client.must(create("/still-serves", PERSISTENT));
   }
 
   private Silence listen() {

@@ -187,6 +187,7 @@ class PromotionTest {
     var promotion =
         new Promotion(
             regions.near(),
+            regions,
             InstantSource.offset(regions.clock, Duration.ofHours(3)),
             regions.second.simulation.random(),
             _ -> {});
@@ -216,7 +217,8 @@ class PromotionTest {
               }
             });
     var promotion =
-        new Promotion(besideTheStandby, regions.clock, regions.second.simulation.random(), regions);
+        new Promotion(
+            besideTheStandby, regions, regions.clock, regions.second.simulation.random(), regions);
 
     assertThatThrownBy(
             () -> promotion.afterLosing(Duration.ZERO, regions.briefSilence(besideTheStandby)))
@@ -250,7 +252,7 @@ class PromotionTest {
 
   @Test
   void aStandbyThatStillRunsAwaitsAPromotionHoweverLongThatTakes() {
-    assertThatThrownBy(() -> regions.promote("The primary is stopped", Regions.KILL))
+    assertThatThrownBy(() -> regions.promote("Stopping", Regions.KILL))
         .isInstanceOf(Regions.Killed.class);
 
     assertThat(Stream.generate(regions::stepPastFailures).limit(5).flatMap(Optional::stream))

@@ -8,11 +8,14 @@ import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.server.config.ServerSettings;
+import io.signalbox.server.schema.Ancestry;
+import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.standby.Promotion;
 import io.signalbox.server.standby.Silence;
 import io.signalbox.server.standby.Standby;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Item;
+import io.signalbox.server.transfer.Leap;
 import io.signalbox.server.transfer.Progress;
 import io.signalbox.server.transfer.TransferFailure;
 import java.nio.charset.StandardCharsets;
@@ -33,7 +36,7 @@ import java.util.function.Supplier;
  * A primary and its standby, a round trip of 80 ms apart. The standby's process runs only when it
  * is told.
  */
-final class Regions implements Standby.Host {
+final class Regions implements Standby.Host, Promotion.Notes {
   static final long LEAD = 4_600_000;
   static final Runnable KILL =
       () -> {
@@ -47,6 +50,10 @@ final class Regions implements Standby.Host {
   final InstantSource clock;
   long maxBacklogBytes = 100 << 20;
   int bases;
+
+  /** What the notes of earlier restores ask for. */
+  Leap noted = Leap.NONE;
+
   boolean mayDiffer;
   Standby standby;
 
@@ -97,7 +104,7 @@ final class Regions implements Standby.Host {
   }
 
   Promotion promotion() {
-    return new Promotion(near(), clock, primary.simulation.random(), this);
+    return new Promotion(near(), this, clock, primary.simulation.random(), this);
   }
 
   /**
@@ -113,6 +120,7 @@ final class Regions implements Standby.Host {
     expectStop(1);
     return new Promotion(
             near(),
+            this,
             clock,
             primary.simulation.random(),
             told -> {
@@ -134,10 +142,12 @@ final class Regions implements Standby.Host {
   void forgetStanding() {
     second.runFor(Duration.ofSeconds(1));
     Key key = new Key("Gstandby\0c".getBytes(StandardCharsets.UTF_8));
-    var clear =
-        new Transaction(0, List.of(), List.of(), List.of(new Mutation.Clear(key)), 1, true, false);
-    BlockingStore store = near();
-    assertThat(store.<Outcome>await(store.begin((handle, done) -> handle.commit(clear, done))))
+    write(near(), List.of(new Mutation.Clear(key)));
+  }
+
+  static void write(BlockingStore store, List<Mutation> mutations) {
+    var write = new Transaction(0, List.of(), List.of(), mutations, 1, true, false);
+    assertThat(store.<Outcome>await(store.begin((handle, done) -> handle.commit(write, done))))
         .isInstanceOf(Outcome.Committed.class);
   }
 
@@ -262,4 +272,12 @@ final class Regions implements Standby.Host {
     assertThat(mayDiffer || !warning.contains("does not follow")).as(warning).isTrue();
     warnings.add(warning);
   }
+
+  @Override
+  public Leap clearing(Leap alone, Ancestry ancestry, StandbyTable.State state, Instant now) {
+    return alone.atLeast(noted);
+  }
+
+  @Override
+  public void leave(Ancestry branch, long zxid, Instant now) {}
 }

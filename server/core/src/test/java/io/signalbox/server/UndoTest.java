@@ -16,11 +16,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.archive.Deletions;
+import io.signalbox.server.archive.PastTree;
 import io.signalbox.server.archive.Undo;
 import io.signalbox.server.archive.UndoPlan.Verdict;
 import io.signalbox.server.archive.When;
 import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.ChangeStream;
+import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Progress;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A subtree is put back into a store that serves. */
 class UndoTest {
@@ -215,6 +218,106 @@ class UndoTest {
     assertThatThrownBy(() -> undo("/no/copy", NO_CHOICE, false)).hasMessageContaining("/no is");
     rig.store.setFull(true);
     assertThatThrownBy(() -> run(undo("/q", culprits, false))).hasMessageContaining("full");
+  }
+
+  @Test
+  void aNodeComesBackThoughARecipeHasMadeAContainerThereThatHasEnded() {
+    deleteAll();
+    worker.must(Client.container("/q"), create("/q/lock", EPHEMERAL), delete("/q/lock"));
+    awaitReaper();
+    run(undo("/q", culprits, false));
+
+    assertThat(children("/q")).hasSize(3);
+    culprit.must(delete("/queue"));
+    worker.must(
+        Client.container("/queue"), create("/queue/lock", EPHEMERAL), delete("/queue/lock"));
+    awaitReaper();
+    run(
+        undo(
+            new Undo.Request(
+                "/queue", "/queue", archiving.archive().zxidOf(before), culprits, false, false)));
+    worker.must(get("/queue", false));
+  }
+
+  @Test
+  void aLeaseThatHasEndedStaysAwayThoughItsSuccessorWasDeletedByMistake() throws IOException {
+    worker.must(Client.withTtl("/q/lease", Duration.ofSeconds(5)));
+    before = archiving.catchUp();
+    awaitReaper();
+    worker.must(Client.withTtl("/q/lease", Duration.ofSeconds(5)));
+    culprit.must(delete("/q/lease"));
+    Undo undo = undo("/q", culprits, false);
+    run(undo);
+
+    assertThat(children("/q")).doesNotContain("lease");
+    assertThat(undo.selectedButYounger()).isOne();
+  }
+
+  @Test
+  void soDoesOneThatAnEarlierRunBroughtBack() throws IOException {
+    worker.must(Client.withTtl("/q/lease", Duration.ofSeconds(5)));
+    before = archiving.catchUp();
+    culprit.must(delete("/q/lease"));
+    run(undo("/q", culprits, false));
+    assertThat(children("/q")).contains("lease");
+    awaitReaper();
+    run(undo("/q", culprits, false));
+
+    assertThat(children("/q")).doesNotContain("lease");
+  }
+
+  @Test
+  void anOverwrittenContainerBecomesPersistentAgainInAStandbyToo() {
+    Regions regions = new Regions(rig).start().catchUp();
+    culprit.must(delete(job(0)), delete(job(1)));
+    worker.must(Client.container(job(0)), create(job(0) + "/lock", EPHEMERAL));
+    run(undo("/q", culprits, true));
+    worker.must(delete(job(0) + "/lock"));
+    awaitReaper();
+
+    assertThat(worker.call(get(job(0), false)).text()).isEqualTo("job0");
+    assertThat(regions.promote().loss().isNothing()).isTrue();
+  }
+
+  @Test
+  void aContainerThatHasHadNoChildIsNotLeftToTheReaper() throws IOException {
+    worker.must(
+        Client.container("/q/unused"), Client.container("/q/anew"), create("/q/anew/a", EPHEMERAL));
+    before = archiving.catchUp();
+    worker.must(create("/q/unused/a", EPHEMERAL));
+    culprit.must(
+        delete("/q/unused/a"), delete("/q/unused"), delete("/q/anew/a"), delete("/q/anew"));
+    worker.must(Client.container("/q/anew"));
+    Undo undo = undo("/q", culprits, false);
+    run(undo);
+    awaitReaper();
+    archiving.catchUp();
+
+    assertThat(children("/q")).contains("unused", "anew");
+    assertThat(undo.unraised()).containsExactly("/q/anew", "/q/unused");
+    assertThat(
+            PastTree.at(archiving.archive(), archiving.archive().zxidOf(before), _ -> {}).items())
+        .anyMatch(
+            item ->
+                item instanceof Item.Node node
+                    && node.path().equals("/q/unused")
+                    && node.childrenCreated() == 0);
+  }
+
+  @Test
+  @ExpectedToFail("Only a counter of zero says that a container has had no child.")
+  void suchAContainerGivesOutNoNameAgain() throws IOException {
+    worker.must(Client.container("/q/box"));
+    before = archiving.catchUp();
+    String given = worker.call(create("/q/box/", SEQUENTIAL)).path();
+    culprit.must(delete(given), delete("/q/box"));
+    run(undo("/q", culprits, false));
+
+    assertThat(worker.call(create("/q/box/", SEQUENTIAL)).path()).isGreaterThan(given);
+  }
+
+  private void awaitReaper() {
+    rig.runFor(Duration.ofSeconds(30));
   }
 
   private void deleteAll() {

@@ -7,9 +7,11 @@ import io.signalbox.cli.transfer.LastRestore;
 import io.signalbox.cli.transfer.RaisedItems;
 import io.signalbox.cli.transfer.Report;
 import io.signalbox.cli.transfer.Target;
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.standby.Promotion;
 import io.signalbox.server.standby.Silence;
+import io.signalbox.server.transfer.Leap;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -76,7 +78,12 @@ public final class PromoteCommand implements Runnable {
     Report report = new Report();
     try (Target own = new Target(cluster.configuration())) {
       var promotion =
-          new Promotion(own.blocking(), InstantSource.system(), new SecureRandom(), report);
+          new Promotion(
+              own.blocking(),
+              new AccountsNotes(),
+              InstantSource.system(),
+              new SecureRandom(),
+              report);
       Path remembered = Path.of(promotion.primaryLocation());
       Path location = primary == null ? remembered : primary;
       report.say("Looking for the primary of " + location);
@@ -92,19 +99,13 @@ public final class PromoteCommand implements Runnable {
         Target source =
             search.await(seemsDown ? BRIEF_PATIENCE : PATIENCE, why -> doWithout(why, promotion));
         if (source == null) {
-          report.say("Going on without the primary");
+          if (seemsDown || !isPrimaryDown) {
+            report.say("Going on without the primary");
+          }
           result = promotion.afterLosing(downFor, silence);
         } else {
           result = promotion.afterStopping(source.blocking());
         }
-      }
-      if (result.isNew()) {
-        new LastRestore(
-                Instant.now(),
-                result.end().zxid(),
-                result.leap().aboveZxid(),
-                result.ancestry().namesSkipped())
-            .leaveFor(result.ancestry(), LastRestore.accountsFolder());
       }
       explain(result, report);
     }
@@ -159,6 +160,25 @@ public final class PromoteCommand implements Runnable {
       Report.warn(
           "the old primary would serve if it came back. Keep its servers down, and run this command"
               + " again once its store can be reached: that stops it for good");
+    }
+  }
+
+  private static final class AccountsNotes implements Promotion.Notes {
+    @Override
+    public Leap clearing(Leap alone, Ancestry ancestry, StandbyTable.State standby, Instant now) {
+      var copy =
+          new LastRestore.Copy(
+              ancestry,
+              standby.zxid(),
+              Instant.ofEpochMilli(standby.millis()),
+              Instant.ofEpochMilli(standby.standing().lastChangeMillis()));
+      return LastRestore.clearing(alone, copy, LastRestore.accountsFolder(), now);
+    }
+
+    @Override
+    public void leave(Ancestry branch, long zxid, Instant now) {
+      new LastRestore(now, zxid, branch.branch(), branch.namesSkipped())
+          .leaveFor(branch, LastRestore.accountsFolder());
     }
   }
 }

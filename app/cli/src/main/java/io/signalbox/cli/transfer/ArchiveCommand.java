@@ -110,7 +110,8 @@ public final class ArchiveCommand implements Runnable {
     } catch (IOException failure) {
       throw new CommandFailure("cannot write to " + folder.path(), failure);
     }
-    throw new CommandFailure("archiving has been turned off, or another archiver has taken over");
+    throw new CommandFailure(
+        "archiving has been turned off, or another archiver has taken over, or the store has lost writes");
   }
 
   /** It outlasts any outage of the store. */

@@ -170,6 +170,7 @@ public final class HistoryCommand implements Callable<Integer> {
       case NodeChange.AclSet _ -> "setAcl";
       case NodeChange.Deleted _ -> "delete";
       case NodeChange.CounterRaised _ -> "skip";
+      case NodeChange.MadePersistent _ -> "persist";
     };
   }
 

@@ -32,7 +32,8 @@ public final class Report implements Consumer<Progress> {
     if (!progress.stage().equals(stage) || System.nanoTime() - toldNanos > INTERVAL.toNanos()) {
       stage = progress.stage();
       String total = progress.total() == 0 ? "" : " of %,d".formatted(progress.total());
-      say("%s: %,d%s".formatted(stage, progress.done(), total));
+      boolean hasFigures = progress.done() != 0 || progress.total() != 0;
+      say(hasFigures ? "%s: %,d%s".formatted(stage, progress.done(), total) : stage);
     }
   }
 

@@ -92,7 +92,9 @@ final class SubtreeRestore {
           request.choice().isMade()
               ? !undo.selectsAny() && !overwrite && request.isInPlace()
               : request.isInPlace()
-                  && undo.deleters().stream().anyMatch(it -> it.author().session() != 0);
+                  && (!overwrite
+                      || undo.deleters().stream().anyMatch(it -> it.author().session() != 0));
+      List<String> raised = undo.raised();
       if (mustChoose || isDryRun) {
         listDeleters(undo.deleters());
       }
@@ -103,11 +105,13 @@ final class SubtreeRestore {
       } else if (isDryRun) {
         list(planned, Verdict.CREATE, "would be created");
         list(planned, Verdict.OVERWRITE, "differ, and would be overwritten");
+        list(raised, "were made anew, and would skip their old sequential names");
         listTheRest(planned, undo);
         report.say("This was a dry run, and nothing was changed");
       } else {
         undo.run(operator(), report);
         list(planned, Verdict.OVERWRITE, "differed, and were overwritten");
+        list(raised, "were made anew, and now skip their old sequential names");
         listTheRest(undo.verdicts(), undo);
         report.say(
             "Restored %s as of zxid 0x%x: %,d created, %,d overwritten"
@@ -178,6 +182,9 @@ final class SubtreeRestore {
     listDiffering(verdicts);
     list(verdicts, Verdict.STAYS_DELETED, "stay deleted, since their deletion was not selected");
     list(verdicts, Verdict.HAS_NO_PARENT, "stay deleted, since their parent does, or is ephemeral");
+    list(
+        undo.unraised(),
+        "are containers that have had no child, and will give out old sequential names again");
     if (undo.ephemerals() > 0) {
       System.out.printf("Ephemeral nodes that are left out: %,d%n", undo.ephemerals());
     }
@@ -193,7 +200,7 @@ final class SubtreeRestore {
         verdicts,
         Verdict.DIFFERS,
         overwrite
-            ? "differ, but are ephemeral now, or have just been set"
+            ? "differ, but are of another kind now (ephemeral, container, TTL or persistent), or have just been set"
             : "differ, and are left as they are without --overwrite");
   }
 

@@ -1,5 +1,6 @@
 package io.signalbox.server.archive;
 
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.Progress;
@@ -134,6 +135,10 @@ public final class Archive {
             });
     read(When.zxid(base), When.zxid(zxid), change -> trees.forEach(tree -> tree.apply(change)));
     return note;
+  }
+
+  Optional<Ancestry> branch() {
+    return new Manifest(runs).branch(folder, _ -> {});
   }
 
   /** That of its last run. */

@@ -7,6 +7,7 @@ import io.signalbox.server.transfer.TransferFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -72,35 +73,46 @@ final class ArchiveWriter {
     return !manifest.runs().isEmpty() && stream() == stream;
   }
 
-  /** That of the tree in its newest base that can be read. */
-  Optional<Ancestry> ancestry() {
-    for (Manifest.Run run : manifest.runs().reversed()) {
-      for (Moment base : run.bases().reversed()) {
-        try {
-          return Optional.of(Base.noteOf(folder, base.zxid()).ancestry());
-        } catch (TransferFailure damage) {
-          host.warn(String.valueOf(damage.getMessage()));
-        }
-      }
-    }
-    return Optional.empty();
+  Optional<Ancestry> branch() {
+    return manifest.branch(folder, host::warn);
+  }
+
+  /** The zxids of its changes after one zxid, and through another. */
+  LongSummaryStatistics zxidsBetween(long after, long through) {
+    var zxids = new LongSummaryStatistics();
+    new Archive(folder, Runnable::run, _ -> {})
+        .read(When.zxid(after), When.zxid(through), change -> zxids.accept(change.zxid()));
+    return zxids;
+  }
+
+  /** Where its last run begins. */
+  long startZxid() {
+    return manifest.runs().getLast().start().zxid();
   }
 
   boolean canGoOnFrom(StreamState state) {
     return isSound && state.hasAllAfter(stream(), position());
   }
 
-  void beginRun(long stream, StreamPosition position, long millis) throws IOException {
+  /**
+   * Ends the last run, if there is one, and begins another.
+   *
+   * @param sharedZxid what it has covered after this is of another history, and has no change
+   */
+  void beginRun(long sharedZxid, long stream, Ancestry branch, StreamPosition position, long millis)
+      throws IOException {
     Moment start = new Moment(position.zxid(), millis);
     Manifest before = manifest;
     if (!before.runs().isEmpty()) {
-      before = before.endedAt(end());
-      host.warn("the archive has %s, and starts a new base".formatted(new Gap(end(), start)));
+      Moment end = sharedZxid < end().zxid() ? lastMomentThrough(sharedZxid) : end();
+      before = before.endedAt(end);
+      host.warn("the archive has %s, and starts a new base".formatted(new Gap(end, start)));
     }
     segment = Segment.create(folder, start);
     isSound = true;
     baseDueMillis = 0;
-    publish(before.withRun(stream, start));
+    copying = sharedZxid == Long.MAX_VALUE ? copying : null;
+    publish(before.withRun(stream, branch, start));
     host.say("Archiving every change after " + start);
   }
 
@@ -116,6 +128,21 @@ final class ArchiveWriter {
     if (segment.length() > SEGMENT_BYTES) {
       beginSegment();
     }
+  }
+
+  /** Only changes and files have times, so it has that of the last. */
+  private Moment lastMomentThrough(long zxid) {
+    var times = new LongSummaryStatistics();
+    times.accept(0);
+    long fileZxid = zxid;
+    for (Manifest.Run run : manifest.endedAt(new Moment(zxid, 0)).runs()) {
+      run.bases().forEach(base -> times.accept(base.millis()));
+      times.accept(run.segments().getLast().millis());
+      fileZxid = run.segments().getLast().zxid();
+    }
+    new Archive(folder, Runnable::run, _ -> {})
+        .read(When.zxid(fileZxid), When.zxid(zxid), change -> times.accept(change.millis()));
+    return new Moment(zxid, times.getMax());
   }
 
   private void reopen(Manifest.Run run) throws IOException {

@@ -4,20 +4,25 @@ import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.ChangeStream.Cursor;
 import io.signalbox.server.schema.NodeChange;
+import io.signalbox.server.schema.StreamPosition;
 import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.TransferFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /**
  * Moves changes from the store's stream into an archive. It removes none from the store before it
  * is durable, so it may be killed at any point. If the stream has been dropped meanwhile, it
- * records the gap and starts a new run, with a new base.
+ * records the gap and starts a new run, with a new base. So it does where the store's history
+ * forks, unless it has changes that the store has lost.
  */
 public final class Archiver {
   /** How often it reads the stream, once it has caught up. */
@@ -40,6 +45,14 @@ public final class Archiver {
   private final Host host;
   private final long id;
 
+  /** Empty while the archive is, or has nothing that names it. */
+  private Optional<Ancestry> branch;
+
+  /** Where this process has seen its cursor. */
+  private long cursorZxid;
+
+  private boolean hasToldOfStop;
+
   /** As {@link Cursor#bytes}. It may be too low until the archiver has caught up. */
   private long readBytes;
 
@@ -59,6 +72,7 @@ public final class Archiver {
     this.store = store;
     this.reader = new StreamReader(store);
     this.archive = new ArchiveWriter(folder, keep, host);
+    this.branch = archive.branch();
     this.clock = clock;
     this.random = random;
     this.host = host;
@@ -69,25 +83,24 @@ public final class Archiver {
   public void start() throws IOException {
     StreamState state = store.look(StreamState::in);
     state.requireUsable();
-    if (state.version() < archive.end().zxid()) {
+    if (branch.filter(it -> !state.isClusterOf(it, archive.stream())).isPresent()
+        || (branch.isEmpty() && state.version() < archive.end().zxid())) {
       throw new TransferFailure(
-          ("the archive reaches %s, and this store is only at zxid 0x%x, so it is empty or"
-                  + " another: name a new directory")
-              .formatted(archive.end(), state.version()));
-    }
-    if (archive.canGoOnFrom(state)) {
-      store.transact(StreamState::in, this::takeOver);
-      host.say("Going on from " + archive.end());
-      return;
-    }
-    if (archive.ancestry().orElse(null) instanceof Ancestry archived
-        && store
-            .look(view -> view.get(Ancestry.stored()))
-            .filter(archived::isOfTheSameCopyAs)
-            .isEmpty()) {
-      throw new TransferFailure(
-          "the archive is of another cluster, or of the one from which this was restored: name a"
+          "the archive is of another cluster. This store is empty or another, as a restored one is: name a"
               + " new directory");
+    }
+    OptionalLong fork = forkIn(state);
+    if (fork.isEmpty() && archive.canGoOnFrom(state)) {
+      fork = compareBacklog();
+      if (fork.isEmpty()) {
+        store.transact(StreamState::in, this::takeOver);
+        branch = branch.or(state::ancestry);
+        host.say("Going on from " + archive.end());
+        return;
+      }
+    }
+    if (lossAt(fork).orElse(null) instanceof String loss) {
+      throw new TransferFailure(loss);
     }
     if (state.isOn()) {
       store.sleep(RIVAL_SILENCE);
@@ -105,33 +118,51 @@ public final class Archiver {
       host.warn(
           "the changes that the store kept do not follow on from this archive, and are dropped");
     }
-    beginRun();
+    beginRun(fork);
   }
 
   /**
    * Archives what is new, and waits until there may be more. After a {@link TransferFailure} it can
    * be called again.
    *
-   * @return false if the stream has been turned off, or another archiver has taken it over
+   * @return false if the stream has been turned off, another archiver has taken it over, or the
+   *     store has lost changes that the archive has
    */
   public boolean step() throws IOException {
     long askedMillis = clock.millis();
     StreamState look = store.await(store.beginToLook(StreamState::in));
     long answeredMillis = clock.millis();
-    if (!isMine(look)) {
+    OptionalLong fork = forkIn(look);
+    if (lossAt(fork).orElse(null) instanceof String loss) {
+      host.warn(loss);
       return false;
-    } else if (!archive.canGoOnFrom(look)) {
-      beginRun();
+    } else if (!isMine(look)) {
+      return false;
+    } else if (fork.isPresent() || !archive.canGoOnFrom(look)) {
+      beginRun(fork);
       return true;
     }
+    cursorZxid = look.cursor().orElseThrow().zxid();
     var stretch = reader.read(archive.position(), look.end()).orElse(null);
     if (stretch == null) {
       return true;
     }
-    boolean hasCaughtUp = stretch.through().equals(look.end());
+    if (look.isStopped() && stretch.changes().isEmpty()) {
+      if (!hasToldOfStop) {
+        host.warn(
+            "this cluster has been stopped, and its tree goes on elsewhere. The archive ends at "
+                + end());
+      }
+      hasToldOfStop = true;
+      store.sleep(PERIOD);
+      return true;
+    }
+    // The zxids after a stopped store's last change may be given out by another.
+    StreamPosition through = look.isStopped() ? stretch.afterLastChange() : stretch.through();
+    boolean hasCaughtUp = through.equals(look.end());
     long millis = putTimesInOrder(stretch.changes(), answeredMillis);
     archive.append(
-        stretch.changes(), stretch.through(), hasCaughtUp ? Math.max(millis, askedMillis) : millis);
+        stretch.changes(), through, hasCaughtUp ? Math.max(millis, askedMillis) : millis);
     inheritedMaxBytes = hasCaughtUp ? 0 : inheritedMaxBytes;
     readBytes = hasCaughtUp ? look.readers().appendedBytes() : readBytes + stretch.bytes();
 
@@ -158,6 +189,44 @@ public final class Archiver {
     return archive.end();
   }
 
+  private OptionalLong forkIn(StreamState state) {
+    return branch
+        .map(it -> state.partsAfter(it, archive.stream(), archive.position(), cursorZxid))
+        .orElse(OptionalLong.empty());
+  }
+
+  private Optional<String> lossAt(OptionalLong fork) {
+    return fork.isPresent() && archive.zxidsBetween(fork.getAsLong(), Long.MAX_VALUE).getCount() > 0
+        ? Optional.of(
+            ("the store has lost writes after zxid 0x%x. This archive keeps them, and ends at %s:"
+                    + " run 'signalbox archive --off', and name a new directory")
+                .formatted(fork.getAsLong(), end()))
+        : Optional.empty();
+  }
+
+  /**
+   * The store still has the archive's changes from its cursor on, unless it was set back while no
+   * archiver ran. Then the result is that cursor's zxid.
+   */
+  private OptionalLong compareBacklog() {
+    while (true) {
+      StreamState state = store.look(StreamState::in);
+      if (!archive.canGoOnFrom(state)) {
+        return forkIn(state);
+      }
+      long from = Math.max(state.cursor().orElseThrow().zxid(), archive.startZxid());
+      if (reader.read(StreamPosition.ofVersion(from), state.end()).orElse(null)
+          instanceof StreamReader.Stretch kept) {
+        long through = Math.min(kept.through().zxid(), end().zxid());
+        long sum =
+            kept.changes().stream().mapToLong(NodeChange::zxid).filter(it -> it <= through).sum();
+        return sum == archive.zxidsBetween(from, through).getSum()
+            ? OptionalLong.empty()
+            : OptionalLong.of(from);
+      }
+    }
+  }
+
   private boolean isMine(StreamState state) {
     return state.cursor().filter(cursor -> cursor.reader() == id).isPresent();
   }
@@ -178,7 +247,8 @@ public final class Archiver {
     return old.moved(id, archive.position(), archive.end().millis(), readBytes, maxBytes);
   }
 
-  private void beginRun() throws IOException {
+  private void beginRun(OptionalLong fork) throws IOException {
+    Ancestry present = BackupNote.ancestryOf(store, clock.instant());
     Cursor cursor =
         Cursor.first(
             ChangeStream.Role.ARCHIVER,
@@ -199,7 +269,9 @@ public final class Archiver {
     StreamState look = store.look(StreamState::in);
     readBytes = look.readers().appendedBytes();
     long millis = Math.max(clock.millis(), archive.end().millis());
-    archive.beginRun(cursor.stream(), look.end(), millis);
+    archive.beginRun(fork.orElse(Long.MAX_VALUE), cursor.stream(), present, look.end(), millis);
+    branch = Optional.of(present);
+    cursorZxid = 0;
   }
 
   /**

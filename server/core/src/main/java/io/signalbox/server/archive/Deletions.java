@@ -4,6 +4,7 @@ import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.NodeChange;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,10 +40,10 @@ public final class Deletions {
     }
   }
 
-  /** What has become of a path. */
+  /** What has become of the node that a path had. Those that it had later can only consume it. */
   enum Fate {
     NEVER_DELETED,
-    /** Its last deletion was selected, and so was each earlier one by a client. */
+    /** Its deletion was selected, and so was each later one by a client. */
     SELECTED,
     /** It is a container or a TTL node, and comes back only for a descendant that does. */
     REAPED,
@@ -53,6 +54,10 @@ public final class Deletions {
   private final Choice choice;
   private final Map<String, Fate> fates = new HashMap<>();
   private final Map<Long, Deleter> deleters = new HashMap<>();
+
+  /** The paths whose node has been deleted, and not been put back since. */
+  private final Set<String> gone = new HashSet<>();
+
   private boolean selectsAny;
 
   Deletions(Choice choice) {
@@ -71,10 +76,21 @@ public final class Deletions {
           default -> maySelect && choice.selects(deletion) ? Fate.SELECTED : Fate.CONSUMED;
         };
     selectsAny |= fate == Fate.SELECTED;
-    fates.merge(path, fate, (earlier, _) -> earlier == Fate.CONSUMED ? earlier : fate);
+    if ((gone.add(path) || fate == Fate.CONSUMED) && fateOf(path) != Fate.CONSUMED) {
+      fates.put(path, fate);
+    }
     Moment moment = new Moment(deletion.zxid(), deletion.millis());
     Author author = deletion.author();
     deleters.merge(author.session(), new Deleter(author, 1, moment, moment), Deleter::plus);
+  }
+
+  /** A restore has put the node back, so its next deletion decides afresh. */
+  void noteReturn(String path) {
+    gone.remove(path);
+  }
+
+  boolean isGone(String path) {
+    return gone.contains(path);
   }
 
   Fate fateOf(String path) {

@@ -2,14 +2,18 @@ package io.signalbox.server.archive;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.transfer.TransferFailure;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -26,11 +30,17 @@ record Manifest(List<Run> runs) {
   /**
    * The files of one unbroken stream. A {@link Gap} lies between any two runs.
    *
+   * @param branch of the tree's history. Release 0.4 noted none, and passes over it
    * @param segments where each {@link Segment} begins; there is at least one
    * @param bases what each {@link Base} shows
    * @param end absent for the last run, which may still grow
    */
-  record Run(long stream, List<Moment> segments, List<Moment> bases, Optional<Moment> end) {
+  record Run(
+      long stream,
+      Optional<Ancestry> branch,
+      List<Moment> segments,
+      List<Moment> bases,
+      Optional<Moment> end) {
     Moment start() {
       return segments.getFirst();
     }
@@ -41,7 +51,11 @@ record Manifest(List<Run> runs) {
       return kept.size() == bases.size()
           ? this
           : new Run(
-              stream, fromLast(segments, it -> it.zxid() <= kept.getFirst().zxid()), kept, end);
+              stream,
+              branch,
+              fromLast(segments, it -> it.zxid() <= kept.getFirst().zxid()),
+              kept,
+              end);
     }
   }
 
@@ -63,7 +77,12 @@ record Manifest(List<Run> runs) {
       String[] words = line.split(" ", -1);
       long number = Long.parseUnsignedLong(words[1], 16);
       if (words[0].equals("run")) {
-        runs.add(new Run(number, new ArrayList<>(), new ArrayList<>(), Optional.empty()));
+        Optional<Ancestry> branch =
+            Stream.of(words)
+                .skip(2)
+                .findFirst()
+                .map(it -> Ancestry.decode(ByteBuffer.wrap(HexFormat.of().parseHex(it))));
+        runs.add(new Run(number, branch, new ArrayList<>(), new ArrayList<>(), Optional.empty()));
         continue;
       }
       Moment moment = new Moment(number, Long.parseLong(words[2]));
@@ -80,7 +99,8 @@ record Manifest(List<Run> runs) {
   void write(Folder folder) throws IOException {
     StringBuilder body = new StringBuilder(FORMAT);
     for (Run run : runs) {
-      body.append("run %016x\n".formatted(run.stream));
+      String branch = run.branch.map(it -> " " + HexFormat.of().formatHex(it.encode())).orElse("");
+      body.append("run %016x%s\n".formatted(run.stream, branch));
       run.segments.forEach(it -> body.append(line("changes", it)));
       run.bases.forEach(it -> body.append(line("base", it)));
       run.end.ifPresent(it -> body.append(line("gap", it)));
@@ -97,22 +117,55 @@ record Manifest(List<Run> runs) {
     return names;
   }
 
+  /** Less whatever lies after that moment. */
   Manifest endedAt(Moment end) {
-    return withLast(ended(runs.getLast(), end));
+    Predicate<Moment> isKept = it -> it.zxid() <= end.zxid();
+    return new Manifest(
+        runs.stream()
+            .filter(run -> isKept.test(run.start()))
+            .map(
+                run ->
+                    new Run(
+                        run.stream,
+                        run.branch,
+                        run.segments.stream().filter(isKept).toList(),
+                        run.bases.stream().filter(isKept).toList(),
+                        run.end.filter(isKept).or(() -> Optional.of(end))))
+            .toList());
   }
 
-  Manifest withRun(long stream, Moment start) {
-    return new Manifest(plus(runs, new Run(stream, List.of(start), List.of(), Optional.empty())));
+  /** That of the last run, or else of the newest base that can be read. */
+  Optional<Ancestry> branch(Folder folder, Consumer<String> warn) {
+    for (Run run : runs.reversed()) {
+      if (run.branch.isPresent()) {
+        return run.branch;
+      }
+      for (Moment base : run.bases.reversed()) {
+        try {
+          return Optional.of(Base.noteOf(folder, base.zxid()).ancestry());
+        } catch (TransferFailure damage) {
+          warn.accept(String.valueOf(damage.getMessage()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  Manifest withRun(long stream, Ancestry branch, Moment start) {
+    return new Manifest(
+        plus(
+            runs,
+            new Run(stream, Optional.of(branch), List.of(start), List.of(), Optional.empty())));
   }
 
   Manifest withSegment(Moment start) {
     Run run = runs.getLast();
-    return withLast(new Run(run.stream, plus(run.segments, start), run.bases, run.end));
+    return withLast(new Run(run.stream, run.branch, plus(run.segments, start), run.bases, run.end));
   }
 
   Manifest withBase(Moment base) {
     Run run = runs.getLast();
-    return withLast(new Run(run.stream, run.segments, plus(run.bases, base), run.end));
+    return withLast(new Run(run.stream, run.branch, run.segments, plus(run.bases, base), run.end));
   }
 
   /** Less what only the moments before that time need. */
@@ -129,7 +182,7 @@ record Manifest(List<Run> runs) {
   }
 
   private static Run ended(Run run, Moment end) {
-    return new Run(run.stream, run.segments, run.bases, Optional.of(end));
+    return new Run(run.stream, run.branch, run.segments, run.bases, Optional.of(end));
   }
 
   /** From the last that matches, or else all. Those that match come first. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.signalbox.server.inspect.LockOrder;
 import io.signalbox.server.schema.Author;
+import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Paths;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,12 +54,16 @@ public record PastLock(String path, List<Contender> contenders, int holders) {
     List<Contender> contenders = new ArrayList<>();
     for (String path : paths) {
       PastNode node = requireNonNull(tree.nodes().get(path));
-      if (node.creator == null && contenders.size() < MAX_LOOKED_UP) {
-        When created = When.zxid(node.czxid);
-        archive.read(created.previous(), created, change -> node.creator = change.author());
+      Node.Identity identity = node.identity();
+      List<Author> creators = new ArrayList<>();
+      if (node.creator() instanceof Author creator) {
+        creators.add(creator);
+      } else if (contenders.size() < MAX_LOOKED_UP) {
+        When created = When.zxid(identity.czxid());
+        archive.read(created.previous(), created, change -> creators.add(change.author()));
       }
-      Moment created = new Moment(node.czxid, node.ctime);
-      contenders.add(new Contender(path, created, node.owner, Optional.ofNullable(node.creator)));
+      Moment created = new Moment(identity.czxid(), identity.ctime());
+      contenders.add(new Contender(path, created, identity.owner(), creators.stream().findAny()));
     }
     return contenders;
   }

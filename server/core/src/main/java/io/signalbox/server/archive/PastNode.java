@@ -1,34 +1,19 @@
 package io.signalbox.server.archive;
 
-import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.Node;
-import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.transfer.Item;
+import io.signalbox.server.transfer.Items;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A node as a {@link Subtree} has replayed it so far. */
-final class PastNode {
-  final long owner;
-  final Lifespan lifespan;
-  final long czxid;
-  final long ctime;
-
-  /** Null if it comes from a base. */
-  @Nullable Author creator;
-
-  NodeChange.Data data;
-  byte[] acl;
-  long mzxid;
-  long mtime;
-  long pzxid;
-  int version;
-  int aversion;
-  long counter;
-  long children;
-
+/**
+ * A node as a {@link Subtree} has replayed it so far.
+ *
+ * @param creator null if it comes from a base
+ */
+record PastNode(Node state, @Nullable Author creator) {
   /** The highest numbers that a path has had. Versions go on through the negative ones. */
   record Highest(int version, int aversion, long counter) {
     static final Highest NONE = new Highest(0, 0, 0);
@@ -40,7 +25,6 @@ final class PastNode {
           Math.max(counter, other.counter));
     }
 
-    /** A container is reaped once its counter says that it has had a child, so zero stays. */
     Highest next() {
       return new Highest(
           Node.nextVersion(version), Node.nextVersion(aversion), counter == 0 ? 0 : counter + 1);
@@ -51,66 +35,48 @@ final class PastNode {
     }
   }
 
-  PastNode(Item.Node item) {
-    owner = item.owner();
-    lifespan = item.lifespan();
-    czxid = item.czxid();
-    ctime = item.ctime();
-    data = NodeChange.Data.of(item.data());
-    acl = Acls.keep(item.acl()).orElseThrow();
-    mzxid = item.mzxid();
-    mtime = item.mtime();
-    pzxid = item.pzxid();
-    version = item.version();
-    aversion = item.aversion();
-    counter = item.childrenCreated();
-    children = item.children();
+  PastNode with(Node later) {
+    return new PastNode(later, creator);
   }
 
-  PastNode(NodeChange change, NodeChange.Created created) {
-    owner = created.owner();
-    lifespan = created.lifespan();
-    czxid = mzxid = pzxid = change.zxid();
-    ctime = mtime = change.millis();
-    creator = change.author();
-    data = created.data();
-    acl = created.acl();
-    version = created.version();
-    aversion = created.aversion();
-    counter = created.childrenCreated();
+  Node.Identity identity() {
+    return state.identity();
   }
 
   boolean isEphemeral() {
-    return owner != 0;
+    return identity().owner() != 0;
+  }
+
+  /** Its counter must stay zero: any other says that it has had a child, and has it reaped. */
+  boolean isUnusedContainer() {
+    return identity().lifespan().equals(Lifespan.CONTAINER) && state.children().created() == 0;
   }
 
   Highest numbers() {
-    return new Highest(version, aversion, counter);
+    return new Highest(
+        state.content().version(), identity().aversion(), state.children().created());
   }
 
-  boolean hasDataOf(PastNode other) {
-    return Arrays.equals(data.bytes(), other.data.bytes());
+  PastNode numbered(Highest numbers) {
+    Node.Content content = state.content();
+    long names = numbers.counter - state.children().created();
+    return with(
+        state
+            .with(identity().withAcl(identity().acl(), numbers.aversion))
+            .with(Node.Content.of(content.mzxid(), content.mtime(), numbers.version, data()))
+            .with(state.children().skipping(names, state.pzxid())));
+  }
+
+  boolean hasDataAndAclOf(PastNode other) {
+    return Arrays.equals(data(), other.data())
+        && Arrays.equals(identity().acl(), other.identity().acl());
   }
 
   byte @Nullable [] data() {
-    return data.bytes();
+    return state.content().data();
   }
 
   Item toItem(String path) {
-    return new Item.Node(
-        path,
-        data(),
-        Acls.decode(acl),
-        owner,
-        lifespan,
-        czxid,
-        mzxid,
-        pzxid,
-        ctime,
-        mtime,
-        version,
-        aversion,
-        counter,
-        children);
+    return Items.of(path, state, data());
   }
 }

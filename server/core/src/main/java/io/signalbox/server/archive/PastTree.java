@@ -41,7 +41,7 @@ public record PastTree(
       doubt.accept(String.valueOf(damage.getMessage()));
       end = new Moment(zxid, note.begun().toEpochMilli());
     }
-    nodes.forEach((path, node) -> raise(node, later.nodes().get(path), later.highestAt(path)));
+    nodes.replaceAll((path, node) -> raised(node, later.nodes().get(path), later.highestAt(path)));
     return new PastTree(
         () ->
             Stream.concat(
@@ -53,11 +53,19 @@ public record PastTree(
         note.ancestry());
   }
 
-  private static void raise(PastNode node, @Nullable PastNode last, Highest highest) {
+  private static PastNode raised(PastNode node, @Nullable PastNode last, Highest highest) {
     Highest next = highest.next();
-    Highest reached = last != null && last.czxid == node.czxid ? last.numbers() : next;
-    node.version = reached.version() == node.version ? node.version : next.version();
-    node.aversion = reached.aversion() == node.aversion ? node.aversion : next.aversion();
-    node.counter = reached.counter() == node.counter ? node.counter : next.counter();
+    Highest reached =
+        last != null && last.state().isSameNodeAs(node.state()) ? last.numbers() : next;
+    Highest own = node.numbers();
+    return reached.equals(own)
+        ? node
+        : node.numbered(
+            new Highest(
+                reached.version() == own.version() ? own.version() : next.version(),
+                reached.aversion() == own.aversion() ? own.aversion() : next.aversion(),
+                reached.counter() == own.counter() || node.isUnusedContainer()
+                    ? own.counter()
+                    : next.counter()));
   }
 }

@@ -54,7 +54,14 @@ public final class StreamReader {
    * @param bytes what they weigh in the store
    */
   public record Stretch(
-      List<NodeChange> changes, List<Batch> batches, StreamPosition through, long bytes) {}
+      List<NodeChange> changes, List<Batch> batches, StreamPosition through, long bytes) {
+    /**
+     * For one that has changes. It has the whole of each transaction, so the last of them ends one.
+     */
+    StreamPosition afterLastChange() {
+      return StreamPosition.ofVersion(changes.getLast().zxid());
+    }
+  }
 
   /** The entries of one transaction. */
   public record Commit(long versionstamp, List<Row> entries) {}

@@ -1,19 +1,34 @@
 package io.signalbox.server.archive;
 
 import io.signalbox.runtime.Release;
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.ChangeStream.Cursor;
 import io.signalbox.server.schema.ChangeStream.Readers;
 import io.signalbox.server.schema.ChangeStream.Role;
+import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.StreamPosition;
 import io.signalbox.server.transfer.TransferFailure;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
-/** What a store says of its {@link ChangeStream} at one version, to one kind of reader. */
-public record StreamState(Role role, int format, boolean isLoading, Readers readers) {
+/**
+ * What a store says of its {@link ChangeStream} at one version, to one kind of reader.
+ *
+ * @param hasMoved whether it was stopped for an export or a planned move
+ * @param stoppedFor the stream of the standby whose promotion has stopped it
+ */
+public record StreamState(
+    Role role,
+    int format,
+    boolean isLoading,
+    Readers readers,
+    Optional<Ancestry> ancestry,
+    boolean hasMoved,
+    OptionalLong stoppedFor) {
   /** The archiver's. It may miss. */
   public static StreamState in(ReadView view) {
     return of(Role.ARCHIVER, view);
@@ -25,7 +40,10 @@ public record StreamState(Role role, int format, boolean isLoading, Readers read
         role,
         StoredFormat.check(view).orElse(0),
         view.get(view.tables().importLock().state()).isLocked(),
-        view.tables().stream().readers(view));
+        view.tables().stream().readers(view),
+        Ancestry.in(view),
+        Failover.movedBy(view).isPresent(),
+        Failover.stoppedFor(view));
   }
 
   public long version() {
@@ -62,7 +80,7 @@ public record StreamState(Role role, int format, boolean isLoading, Readers read
 
   /** Whether that is the stream to which writers append. */
   public boolean records(long stream) {
-    return isOn() && cursor().filter(it -> it.stream() == stream).isPresent();
+    return isOn() && cursorOf(stream).isPresent();
   }
 
   /** Whether the store has all of that stream's changes after the position. */
@@ -72,16 +90,39 @@ public record StreamState(Role role, int format, boolean isLoading, Readers read
         && !end().isBefore(position);
   }
 
+  /** Whether its tree may go on elsewhere, with the zxids that come next here. */
+  public boolean isStopped() {
+    return hasMoved || stoppedFor.isPresent();
+  }
+
   /**
-   * If the store has gone back behind what a reader has seen of it, as on an old disk, the zxid
-   * through which it surely still has the same changes.
+   * Whether it is the cluster that a reader has followed, whatever it has lost since: the store
+   * that has its cursor, or one to which that was moved. A restored copy is another cluster.
+   */
+  public boolean isClusterOf(Ancestry branch, long stream) {
+    List<Ancestry.Fork> forks = ancestry.map(it -> it.forksSince(branch)).orElse(List.of());
+    return cursorOf(stream).isPresent()
+        || ancestry.filter(branch::isOfTheSameCopyAs).isPresent()
+        || (!forks.isEmpty() && forks.stream().allMatch(it -> it.cause() == Ancestry.Cause.MOVE));
+  }
+
+  /**
+   * If its history has parted from the one that a reader has followed, the zxid through which they
+   * surely agree. An old disk begins no branch, but sets the reader's cursor back.
    *
    * @param cursorZxid where the reader has seen its cursor
    */
-  public OptionalLong setBackTo(long stream, StreamPosition reached, long cursorZxid) {
-    Optional<Cursor> own = cursor().filter(it -> it.stream() == stream);
-    return own.isPresent() && (end().isBefore(reached) || own.get().zxid() < cursorZxid)
-        ? OptionalLong.of(own.get().zxid())
-        : OptionalLong.empty();
+  public OptionalLong partsAfter(
+      Ancestry branch, long stream, StreamPosition reached, long cursorZxid) {
+    long shared = ancestry.map(it -> it.lastZxidOf(branch).orElse(0)).orElse(0L);
+    long kept = cursorOf(stream).map(Cursor::zxid).orElse(Long.MAX_VALUE);
+    if (shared == Long.MAX_VALUE && (end().isBefore(reached) || kept < cursorZxid)) {
+      return OptionalLong.of(Math.min(kept, version()));
+    }
+    return shared == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(shared);
+  }
+
+  private Optional<Cursor> cursorOf(long stream) {
+    return cursor().filter(it -> it.stream() == stream);
   }
 }

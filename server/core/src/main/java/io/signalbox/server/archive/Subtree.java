@@ -5,6 +5,7 @@ import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.transfer.Item;
+import io.signalbox.server.transfer.Items;
 import io.signalbox.server.transfer.TransferFailure;
 import java.util.HashMap;
 import java.util.List;
@@ -60,7 +61,7 @@ public final class Subtree {
   void add(Item item) {
     rules = item instanceof Item.Rules ? Optional.of(item) : rules;
     if (item instanceof Item.Node node && contains(root, node.path())) {
-      nodes.put(node.path(), new PastNode(node));
+      nodes.put(node.path(), new PastNode(Items.toNode(node), null));
     }
   }
 
@@ -69,38 +70,26 @@ public final class Subtree {
     if (!contains(root, path)) {
       return;
     }
-    switch (change.effect()) {
-      case NodeChange.Created created -> {
-        if (nodes.put(path, new PastNode(change, created)) != null) {
-          throw contradiction(change);
-        }
-        countChild(change, 1);
+    PastNode before = nodes.getOrDefault(path, new PastNode(Node.NONE, change.author()));
+    if (!change.followsFrom(before.state())) {
+      throw contradiction(change);
+    }
+    Node after = change.applyTo(before.state());
+    if (after.exists()) {
+      nodes.put(path, before.with(after));
+    } else {
+      nodes.remove(path);
+      if (!before.numbers().equals(Highest.NONE) && isOfInterest.test(path)) {
+        highestOfDeleted.merge(path, before.numbers(), Highest::max);
       }
-      case NodeChange.Deleted _ -> {
-        Highest numbers = existing(path, change).numbers();
-        if (!numbers.equals(Highest.NONE) && isOfInterest.test(path)) {
-          highestOfDeleted.merge(path, numbers, Highest::max);
-        }
-        nodes.remove(path);
-        countChild(change, -1);
-      }
-      case NodeChange.DataSet set -> {
-        PastNode node = existing(path, change);
-        node.data = set.data();
-        node.version = Node.nextVersion(node.version) + set.skippedVersions();
-        node.mzxid = change.zxid();
-        node.mtime = change.millis();
-      }
-      case NodeChange.AclSet set -> {
-        PastNode node = existing(path, change);
-        node.acl = set.acl();
-        node.aversion = set.aversion();
-      }
-      case NodeChange.CounterRaised(long by) -> {
-        PastNode node = existing(path, change);
-        node.counter += by;
-        node.pzxid = change.zxid();
-      }
+    }
+    if (change.changesParent()
+        && !path.equals(root)
+        && nodes.computeIfPresent(
+                Paths.parent(path),
+                (_, parent) -> parent.with(change.applyToParent(parent.state())))
+            == null) {
+      throw contradiction(change);
     }
   }
 
@@ -114,26 +103,12 @@ public final class Subtree {
     for (String path : paths) {
       nodes.remove(path);
       if (nodes.get(Paths.parent(path)) instanceof PastNode parent) {
-        parent.children--;
+        Node state = parent.state();
+        nodes.put(
+            Paths.parent(path), parent.with(state.with(state.children().minusOne(state.pzxid()))));
       }
     }
     return paths.size();
-  }
-
-  private void countChild(NodeChange change, int more) {
-    if (!change.path().equals(root)) {
-      PastNode parent = existing(Paths.parent(change.path()), change);
-      parent.children += more;
-      parent.counter += Math.max(0, more);
-      parent.pzxid = change.zxid();
-    }
-  }
-
-  private PastNode existing(String path, NodeChange change) {
-    if (nodes.get(path) instanceof PastNode node) {
-      return node;
-    }
-    throw contradiction(change);
   }
 
   private static TransferFailure contradiction(NodeChange change) {

@@ -3,6 +3,7 @@ package io.signalbox.server.archive;
 import io.signalbox.contract.Outcome;
 import io.signalbox.server.archive.UndoPlan.Verdict;
 import io.signalbox.server.quota.QuotaCache;
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Paths;
@@ -22,6 +23,7 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -78,6 +80,7 @@ public final class Undo {
   private final InstantSource clock;
   private final QuotaCache quotas;
   private final long stream;
+  private final Optional<Ancestry> branch;
   private final int ephemerals;
   private final UndoPlan plan;
   private Archive archive;
@@ -100,6 +103,7 @@ public final class Undo {
     this.clock = clock;
     this.quotas = store.newQuotaCache();
     this.stream = archive.stream();
+    this.branch = archive.branch();
     Subtree source = new Subtree(request.path);
     Subtree target = new Subtree(request.to);
     List<Gap> gaps = archive.gapsAfter(request.zxid);
@@ -125,7 +129,7 @@ public final class Undo {
       throw new TransferFailure(
           "--deleted-until is in the future: the store is at zxid 0x%x".formatted(position));
     }
-    plan.begin();
+    plan.begin(store.look(StreamState::in).format());
   }
 
   /** How many of the subtree's nodes were ephemeral, and so are left out. */
@@ -145,6 +149,18 @@ public final class Undo {
   /** The paths that are to come back without what a client set between the moment and their end. */
   public List<String> outdated() {
     return plan.outdated();
+  }
+
+  /** The paths that somebody has made anew, and whose counters are still to be raised. */
+  public List<String> raised() {
+    return plan.startedAgain(false);
+  }
+
+  /**
+   * The containers that have had no child, and so will give out names again that their path has.
+   */
+  public List<String> unraised() {
+    return plan.startedAgain(true);
   }
 
   /** How many nodes have been put back since it was made. */
@@ -240,7 +256,11 @@ public final class Undo {
   private void catchUp() {
     for (Instant giveUp = patienceFromNow(); clock.instant().isBefore(giveUp); ) {
       Look look = store.look(this::look);
-      if (!look.state.records(stream)) {
+      StreamPosition reached = StreamPosition.ofVersion(position);
+      if (!look.state.records(stream)
+          || branch
+              .filter(it -> look.state.partsAfter(it, stream, reached, 0).isPresent())
+              .isPresent()) {
         throw unfinished(
             ("this store's changes do not follow on from the archive's, which end at %s. It has a"
                     + " gap from there on, or is of another cluster")

@@ -2,13 +2,14 @@ package io.signalbox.server.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.signalbox.runtime.Release;
 import io.signalbox.server.archive.Deletions.Fate;
 import io.signalbox.server.archive.PastNode.Highest;
 import io.signalbox.server.schema.Author;
+import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.tree.PutBack;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class UndoPlan {
     UNCHANGED,
     CREATE,
     OVERWRITE,
-    /** It is there with other data or another ACL, and stays so. */
+    /** It is there with other data, another ACL or another lifespan, and stays so. */
     DIFFERS,
     /** A deletion of it was not selected. */
     STAYS_DELETED,
@@ -57,6 +58,7 @@ public final class UndoPlan {
 
   private Deletions deletedCopies;
   private boolean hasBegun;
+  private boolean mayMakePersistent;
   private long selectedButYounger;
   private long created;
 
@@ -96,8 +98,13 @@ public final class UndoPlan {
         .toList();
   }
 
-  /** The operator's choice is of the changes up to here. */
-  void begin() {
+  /**
+   * The operator's choice is of the changes up to here.
+   *
+   * @param format the store's
+   */
+  void begin(int format) {
+    mayMakePersistent = format >= Release.FORMAT_0_5;
     hasBegun = true;
     if (request.overwrites()) {
       paths.stream()
@@ -108,7 +115,13 @@ public final class UndoPlan {
 
   void apply(NodeChange change) {
     target.apply(change);
-    if (isDeletion(change) && then.containsKey(change.path())) {
+    if (change.author().kind() == Author.Kind.RESTORE
+        && change.effect() instanceof NodeChange.Created) {
+      deletions.noteReturn(change.path());
+    } else if (isDeletion(change) && then.containsKey(change.path())) {
+      boolean isOfSuccessor =
+          deletions.isGone(change.path()) && deletions.fateOf(change.path()) == Fate.REAPED;
+      selectedButYounger += isOfSuccessor && !hasBegun && request.choice().selects(change) ? 1 : 0;
       deletions.note(change.path(), change, !hasBegun);
     } else if (isDeletion(change) && !hasBegun && Subtree.contains(request.path(), change.path())) {
       selectedButYounger += request.choice().selects(change) ? 1 : 0;
@@ -166,29 +179,24 @@ public final class UndoPlan {
     PastNode old = requireNonNull(then.get(path));
     PastNode now = now(path);
     String to = request.targetOf(path);
-    Highest highest = target.highestAt(to).max(old.numbers());
+
     boolean creates = now == null && verdict == Verdict.CREATE && fateOf(path) != Fate.CONSUMED;
     boolean overwrites =
         now != null && verdict == Verdict.OVERWRITE && compare(path, now) == Verdict.OVERWRITE;
-    // Somebody has made it anew, and its names have started again at zero.
-    boolean raises =
-        now != null
-            && !now.isEphemeral()
-            && now.counter < highest.counter()
-            && fateOf(path) != Fate.NEVER_DELETED;
+    boolean raises = now != null && hasStartedAgain(path, now) && !now.isUnusedContainer();
     if (!creates && !overwrites && !raises) {
       return Optional.empty();
     }
-    Highest next = highest.next();
+    Highest next = highestAt(path).next();
     return Optional.of(
         new PutBack(
             to,
             creates || overwrites ? old.data() : null,
-            old.acl,
-            old.lifespan,
+            old.identity().acl(),
+            old.identity().lifespan(),
             next.version(),
             next.aversion(),
-            creates || raises ? next.counter() : 0,
+            (creates && !old.isUnusedContainer()) || raises ? next.counter() : 0,
             overwrites));
   }
 
@@ -200,10 +208,39 @@ public final class UndoPlan {
 
   private Verdict compare(String path, PastNode now) {
     PastNode old = requireNonNull(then.get(path));
-    if (!now.isEphemeral() && now.hasDataOf(old) && Arrays.equals(now.acl, old.acl)) {
+    Lifespan lifespan = old.identity().lifespan();
+    boolean isSame = now.hasDataAndAclOf(old);
+    if (now.isEphemeral()) {
+      return Verdict.DIFFERS;
+    } else if (isSame && now.identity().lifespan().equals(lifespan)) {
       return Verdict.UNCHANGED;
     }
-    return toOverwrite.contains(path) && !now.isEphemeral() ? Verdict.OVERWRITE : Verdict.DIFFERS;
+    // No node is given an end, and no data that had none are put into a node that keeps one.
+    boolean hasGotAnEnd = now.identity().lifespan().isLimited() && !lifespan.isLimited();
+    boolean canBeSet = hasGotAnEnd ? mayMakePersistent : !isSame;
+    return canBeSet && toOverwrite.contains(path) ? Verdict.OVERWRITE : Verdict.DIFFERS;
+  }
+
+  /** The target's paths that were made anew, so that their names have started again at zero. */
+  List<String> startedAgain(boolean areUnusedContainers) {
+    return paths.stream()
+        .filter(
+            path ->
+                now(path) instanceof PastNode it
+                    && hasStartedAgain(path, it)
+                    && it.isUnusedContainer() == areUnusedContainers)
+        .map(request::targetOf)
+        .toList();
+  }
+
+  private boolean hasStartedAgain(String path, PastNode now) {
+    return !now.isEphemeral()
+        && now.numbers().counter() < highestAt(path).counter()
+        && fateOf(path) != Fate.NEVER_DELETED;
+  }
+
+  private Highest highestAt(String path) {
+    return target.highestAt(request.targetOf(path)).max(requireNonNull(then.get(path)).numbers());
   }
 
   /** A copy lacks what has been consumed from it, and, given a choice, from the original. */

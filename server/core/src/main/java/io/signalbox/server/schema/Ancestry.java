@@ -83,12 +83,6 @@ public record Ancestry(
     return Long.reverse(zxid) ^ Long.rotateLeft(time.toEpochMilli(), 20);
   }
 
-  /** That of the copy which a restore makes. */
-  public Ancestry restored(long aboveZxid, long counterMargin, Instant time) {
-    return new Ancestry(tree, aboveZxid, year, namesSkipped + counterMargin)
-        .covering(aboveZxid, time);
-  }
-
   /** That of a new branch, which has this one's history through the last zxid. */
   public Ancestry forked(
       long lastZxid, Cause cause, long aboveZxid, long counterMargin, Instant time) {

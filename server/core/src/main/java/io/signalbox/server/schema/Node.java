@@ -34,7 +34,15 @@ public record Node(
    * @param acl as {@link Acls} encodes it
    */
   public record Identity(
-      long czxid, long ctime, long owner, Lifespan lifespan, int aversion, byte[] acl) {}
+      long czxid, long ctime, long owner, Lifespan lifespan, int aversion, byte[] acl) {
+    public Identity withAcl(byte[] other, int itsVersion) {
+      return new Identity(czxid, ctime, owner, lifespan, itsVersion, other);
+    }
+
+    public Identity persistent() {
+      return new Identity(czxid, ctime, owner, Lifespan.UNLIMITED, aversion, acl);
+    }
+  }
 
   /**
    * What setData touches.

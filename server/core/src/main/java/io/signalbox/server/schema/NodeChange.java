@@ -39,6 +39,9 @@ public record NodeChange(long zxid, long millis, Author author, String path, Eff
   /** A restore has skipped so many of the node's sequential names. */
   public record CounterRaised(long by) implements Effect {}
 
+  /** A restore has made a container or a TTL node persistent. It needs the format of 0.5. */
+  public record MadePersistent() implements Effect {}
+
   /**
    * A node's data.
    *
@@ -61,5 +64,47 @@ public record NodeChange(long zxid, long millis, Author author, String path, Eff
 
   public NodeChange at(long otherMillis) {
     return otherMillis == millis ? this : new NodeChange(zxid, otherMillis, author, path, effect);
+  }
+
+  /** Whether it can have been made to that node, which may be {@link Node#NONE}. */
+  public boolean followsFrom(Node node) {
+    return switch (effect) {
+      case Created _ -> !node.exists();
+      case Deleted _ -> node.exists() && node.children().count() == 0;
+      default -> node.exists();
+    };
+  }
+
+  /** What it makes of a node from which it follows. Every copy of a tree is kept up by this. */
+  public Node applyTo(Node node) {
+    return switch (effect) {
+      case Created it ->
+          new Node(
+              new Node.Identity(zxid, millis, it.owner, it.lifespan, it.aversion, it.acl),
+              Node.Content.of(zxid, millis, it.version, it.data.bytes),
+              it.childrenCreated == 0
+                  ? Node.Children.NEVER_ANY
+                  : Node.Children.NEVER_ANY.skipping(it.childrenCreated, zxid),
+              null);
+      case Deleted _ -> Node.NONE;
+      case DataSet it -> {
+        int version = Node.nextVersion(node.content().version()) + it.skippedVersions;
+        yield node.with(Node.Content.of(zxid, millis, version, it.data.bytes));
+      }
+      case AclSet it -> node.with(node.identity().withAcl(it.acl, it.aversion));
+      case MadePersistent _ -> node.with(node.identity().persistent());
+      case CounterRaised(long by) -> node.with(node.children().skipping(by, zxid));
+    };
+  }
+
+  public boolean changesParent() {
+    return effect instanceof Created || effect instanceof Deleted;
+  }
+
+  /** For one that {@link #changesParent}. */
+  public Node applyToParent(Node parent) {
+    Node.Children children = parent.children();
+    return parent.with(
+        effect instanceof Created ? children.plusOne(zxid, false) : children.minusOne(zxid));
   }
 }

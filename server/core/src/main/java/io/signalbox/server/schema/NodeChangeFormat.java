@@ -9,6 +9,7 @@ import io.signalbox.server.schema.NodeChange.Data;
 import io.signalbox.server.schema.NodeChange.DataSet;
 import io.signalbox.server.schema.NodeChange.Deleted;
 import io.signalbox.server.schema.NodeChange.Effect;
+import io.signalbox.server.schema.NodeChange.MadePersistent;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class NodeChangeFormat {
   private static final byte DELETED = 'D';
   private static final byte EPHEMERAL_DELETED = 'E';
   private static final byte COUNTER_RAISED = 'R';
+  private static final byte MADE_PERSISTENT = 'P';
 
   /** In place of an author's kind, for that of the change before. */
   private static final byte SAME_AUTHOR = -1;
@@ -87,7 +89,7 @@ public final class NodeChangeFormat {
             case Created created -> sizeBytes(created.data()) + created.acl().length;
             case DataSet set -> sizeBytes(set.data());
             case AclSet set -> set.acl().length;
-            case Deleted _, CounterRaised _ -> 0;
+            case Deleted _, CounterRaised _, MadePersistent _ -> 0;
           };
     }
     return bytes;
@@ -112,6 +114,7 @@ public final class NodeChangeFormat {
       case DataSet(Data data, int skipped) -> putData(out.put(DATA_SET), data).putInt(skipped);
       case AclSet(byte[] acl, int aversion) -> putBytes(out.put(ACL_SET), acl).putInt(aversion);
       case Deleted(boolean wasEphemeral) -> out.put(wasEphemeral ? EPHEMERAL_DELETED : DELETED);
+      case MadePersistent _ -> out.put(MADE_PERSISTENT);
       case CounterRaised(long by) -> out.put(COUNTER_RAISED).putLong(by);
     }
   }
@@ -131,6 +134,7 @@ public final class NodeChangeFormat {
       case DATA_SET -> new DataSet(data(in), in.getInt());
       case ACL_SET -> new AclSet(bytes(in, in.getInt()), in.getInt());
       case DELETED, EPHEMERAL_DELETED -> new Deleted(letter == EPHEMERAL_DELETED);
+      case MADE_PERSISTENT -> new MadePersistent();
       case COUNTER_RAISED -> new CounterRaised(in.getLong());
       default -> throw new IllegalArgumentException("no effect has the letter " + letter);
     };

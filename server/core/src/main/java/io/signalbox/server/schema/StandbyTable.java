@@ -28,7 +28,9 @@ public final class StandbyTable {
   private static final Key STANDING = Keyspace.standby('c');
   private static final Key UNFINISHED = Keyspace.standby('d');
   private static final Key PULSE = Keyspace.standby('e');
-  private static final int STANDING_BYTES = 3 * Long.BYTES + Integer.BYTES + 1;
+  private static final Key ANCESTRY = Keyspace.standby('f');
+  private static final Key PACES = Keyspace.standby('g');
+  private static final int STANDING_BYTES = 6 * Long.BYTES + Integer.BYTES + 1;
   private static final int FIXED_BYTES = 1 + Ancestry.BYTES + 4 * Long.BYTES + 2 * Integer.BYTES;
 
   private StandbyTable() {}
@@ -81,9 +83,15 @@ public final class StandbyTable {
    * What is known of the tree.
    *
    * @param reason what contradicted it, if anything has
+   * @param primaryZxid where the primary was seen after a fork, or zero
+   * @param namesAhead how many sequential names it has skipped at that fork
    */
-  public record Verdict(Trust trust, String reason) {
+  public record Verdict(Trust trust, String reason, long primaryZxid, long namesAhead) {
     public static final Verdict SOUND = new Verdict(Trust.SOUND, "");
+
+    public Verdict(Trust trust, String reason) {
+      this(trust, reason, 0, 0);
+    }
 
     /** What is wrong and what the operator can do, if the standby cannot follow on. */
     public Optional<String> advice() {
@@ -107,26 +115,33 @@ public final class StandbyTable {
    * @param partlyApplied how many changes of the {@link Unfinished} transaction the tree has, or
    *     zero if it is whole
    */
-  public record Standing(Verdict verdict, long lastChangeZxid, long cursorZxid, int partlyApplied) {
-    public static Standing ofCopyAt(long zxid) {
-      return new Standing(Verdict.SOUND, zxid, 0, 0);
+  public record Standing(
+      Verdict verdict,
+      long lastChangeZxid,
+      long lastChangeMillis,
+      long cursorZxid,
+      int partlyApplied) {
+
+    public static Standing ofCopyAt(long zxid, long lastChangeMillis) {
+      return new Standing(Verdict.SOUND, zxid, lastChangeMillis, 0, 0);
     }
 
     public Standing judged(Verdict other) {
-      return new Standing(other, lastChangeZxid, cursorZxid, partlyApplied);
+      return new Standing(other, lastChangeZxid, lastChangeMillis, cursorZxid, partlyApplied);
     }
 
     /** After the whole of a transaction that ends with this zxid. */
-    public Standing changedAt(long zxid) {
-      return new Standing(verdict, Math.max(lastChangeZxid, zxid), cursorZxid, 0);
+    public Standing changedAt(long zxid, long millis) {
+      return new Standing(verdict, Math.max(lastChangeZxid, zxid), millis, cursorZxid, 0);
     }
 
     public Standing withCursorAt(long zxid) {
-      return new Standing(verdict, lastChangeZxid, Math.max(cursorZxid, zxid), partlyApplied);
+      return new Standing(
+          verdict, lastChangeZxid, lastChangeMillis, Math.max(cursorZxid, zxid), partlyApplied);
     }
 
     public Standing partly(int applied) {
-      return new Standing(verdict, lastChangeZxid, cursorZxid, applied);
+      return new Standing(verdict, lastChangeZxid, lastChangeMillis, cursorZxid, applied);
     }
   }
 
@@ -210,7 +225,9 @@ public final class StandbyTable {
 
     byte[] reason = standing.verdict.reason.getBytes(UTF_8);
     out = ByteBuffer.allocate(STANDING_BYTES + reason.length).putLong(state.zxid());
-    out.put((byte) standing.verdict.trust.ordinal()).putLong(standing.lastChangeZxid);
+    out.put((byte) standing.verdict.trust.ordinal());
+    out.putLong(standing.verdict.primaryZxid).putLong(standing.verdict.namesAhead);
+    out.putLong(standing.lastChangeZxid).putLong(standing.lastChangeMillis);
     out.putLong(standing.cursorZxid).putInt(standing.partlyApplied);
     into.add(new Mutation.Set(STANDING, out.put(reason).array()));
   }
@@ -281,7 +298,42 @@ public final class StandbyTable {
     into.add(new Mutation.Clear(Keyspace.withId(OWNERS, session)));
   }
 
-  public static void forgetOwners(TransactionBuilder into) {
+  /** The primary's, with the forks and offsets that its {@link Source} lacks. It may miss. */
+  public static Optional<Ancestry> ancestry(ReadView view) {
+    return view.get(RangeRead.valueOf(ANCESTRY))
+        .map(it -> Ancestry.decodeWhole(ByteBuffer.wrap(it)));
+  }
+
+  public static void writeAncestry(Ancestry whole, TransactionBuilder into) {
+    into.add(new Mutation.Set(ANCESTRY, whole.encodeWhole()));
+  }
+
+  /** The most children that each of the fastest parents has got in a second. */
+  public static RangeRead<Map<String, Integer>> paces() {
+    return new RangeRead<>(
+        Range.startingWith(PACES),
+        RangeRead.ALL,
+        rows -> {
+          Map<String, Integer> paces = new LinkedHashMap<>();
+          rows.forEach(
+              row ->
+                  paces.put(
+                      Keyspace.textAfter(PACES.length(), row.key()), row.valueBuffer().getInt()));
+          return paces;
+        });
+  }
+
+  /** Zero removes it. */
+  public static void writePace(String parent, int children, TransactionBuilder into) {
+    Key key = PACES.append(parent.getBytes(UTF_8));
+    into.add(
+        children == 0
+            ? new Mutation.Clear(key)
+            : new Mutation.Set(key, ByteBuffer.allocate(Integer.BYTES).putInt(children).array()));
+  }
+
+  public static void forgetOwnersAndPaces(TransactionBuilder into) {
+    into.add(new Mutation.ClearRange(Range.startingWith(PACES)));
     into.add(new Mutation.ClearRange(Range.startingWith(OWNERS)));
   }
 
@@ -291,15 +343,16 @@ public final class StandbyTable {
     Phase phase = Phase.values()[in.get()];
     Source source = new Source(Ancestry.decode(in), in.getLong(), location);
     long zxid = in.getLong();
+    long millis = in.getLong();
     Standing standing =
         more.filter(it -> ByteBuffer.wrap(it).getLong() == zxid)
             .map(StandbyTable::decodeStanding)
-            .orElse(Standing.ofCopyAt(zxid).judged(new Verdict(Trust.UNCHECKED, "")));
+            .orElse(Standing.ofCopyAt(zxid, millis).judged(new Verdict(Trust.UNCHECKED, "")));
     return new State(
         standing.partlyApplied == 0 ? phase : Phase.FOLLOWING,
         source,
         new StreamPosition(zxid),
-        in.getLong(),
+        millis,
         in.getInt(),
         new Loss(in.getLong(), in.getInt()),
         standing);
@@ -309,6 +362,10 @@ public final class StandbyTable {
     ByteBuffer in = ByteBuffer.wrap(value).position(Long.BYTES);
     String reason = new String(value, STANDING_BYTES, value.length - STANDING_BYTES, UTF_8);
     return new Standing(
-        new Verdict(Trust.values()[in.get()], reason), in.getLong(), in.getLong(), in.getInt());
+        new Verdict(Trust.values()[in.get()], reason, in.getLong(), in.getLong()),
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getInt());
   }
 }

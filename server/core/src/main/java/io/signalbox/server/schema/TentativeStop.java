@@ -36,6 +36,6 @@ public final class TentativeStop {
   /** Servers can then be started again. */
   public static void takeBack(TransactionBuilder into) {
     into.takeTurn(KEY);
-    into.takeTurn(Keyspace.registrations(Keyspace.STOPPED));
+    Failover.resume(into);
   }
 }

@@ -170,12 +170,7 @@ final class Comparison {
 
   private Map<String, Summary> readOwn(Set<String> paths) {
     Map<String, Summary> ours = new LinkedHashMap<>();
-    while (ours.size() < paths.size()) {
-      var _ =
-          store.readNodes(
-              paths.stream().filter(path -> !ours.containsKey(path)).toList(),
-              (path, node) -> ours.put(path, Summary.of(node)));
-    }
+    store.forEachNode(paths, (path, node) -> ours.put(path, Summary.of(node)));
     return ours;
   }
 }

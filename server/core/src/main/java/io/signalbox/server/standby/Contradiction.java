@@ -11,13 +11,11 @@ import io.signalbox.server.schema.StandbyTable.Verdict;
 final class Contradiction extends Exception {
   private static final long serialVersionUID = 1;
 
-  private final Trust trust;
-  private final String reason;
+  private final transient Verdict verdict;
 
   Contradiction(Verdict verdict) {
     super(verdict.reason());
-    this.trust = verdict.trust();
-    this.reason = verdict.reason();
+    this.verdict = verdict;
   }
 
   /** One that a new copy mends. */
@@ -26,6 +24,6 @@ final class Contradiction extends Exception {
   }
 
   Verdict verdict() {
-    return new Verdict(trust, reason);
+    return verdict;
   }
 }

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 
 /**
  * The nodes of a standby that changes under way will touch, as the changes so far leave them. Each
@@ -123,46 +122,17 @@ final class Draft {
   }
 
   private void apply(NodeChange change, Entry entry) throws Contradiction {
-    String path = change.path();
-    long zxid = change.zxid();
-    Node node = node(entry, !(change.effect() instanceof NodeChange.Created), change);
-    switch (change.effect()) {
-      case NodeChange.Created it -> {
-        var identity =
-            new Node.Identity(
-                zxid, change.millis(), it.owner(), it.lifespan(), it.aversion(), it.acl());
-        var content = Node.Content.of(zxid, change.millis(), it.version(), it.data().bytes());
-        Node plain = new Node(identity, content, Node.Children.NEVER_ANY, null);
-        put(entry, leading(path, skipping(plain, it.childrenCreated())));
-        changeChildren(parentOf(path), change, children -> children.plusOne(zxid, false));
+    if (!change.followsFrom(entry.node)) {
+      throw contradiction(change);
+    }
+    put(entry, change.applyTo(entry.node));
+    entry.wasDeleted |= !entry.node.exists();
+    if (change.changesParent()) {
+      Entry parent = parentOf(change.path());
+      if (!parent.node.exists()) {
+        throw contradiction(change);
       }
-      case NodeChange.Deleted _ -> {
-        if (node.children().count() != 0) {
-          throw contradiction(change);
-        }
-        entry.wasDeleted = true;
-        put(entry, Node.NONE);
-        changeChildren(parentOf(path), change, children -> children.minusOne(zxid));
-      }
-      case NodeChange.DataSet it -> {
-        int version = Node.nextVersion(node.content().version()) + it.skippedVersions();
-        put(entry, node.with(Node.Content.of(zxid, change.millis(), version, it.data().bytes())));
-      }
-      case NodeChange.AclSet it -> {
-        Node.Identity old = node.identity();
-        put(
-            entry,
-            node.with(
-                new Node.Identity(
-                    old.czxid(),
-                    old.ctime(),
-                    old.owner(),
-                    old.lifespan(),
-                    it.aversion(),
-                    it.acl())));
-      }
-      case NodeChange.CounterRaised(long by) ->
-          changeChildren(entry, change, children -> children.skipping(by, zxid));
+      put(parent, change.applyToParent(parent.node));
     }
   }
 
@@ -184,37 +154,17 @@ final class Draft {
     changed.clear();
   }
 
-  /** A container's counter stays zero until its first child, and takes its lead then. */
-  private void changeChildren(Entry entry, NodeChange change, UnaryOperator<Node.Children> how)
-      throws Contradiction {
-    Node before = node(entry, true, change);
-    Node after = before.with(how.apply(before.children()));
-    put(entry, before.children().created() == 0 ? leading(entry.path, after) : after);
-  }
-
-  private static Node leading(String path, Node node) {
-    return skipping(node, LEAD.stepAt(path, node));
-  }
-
-  private static Node skipping(Node node, long names) {
-    return names == 0 ? node : node.with(node.children().skipping(names, node.pzxid()));
-  }
-
-  private static Node node(Entry entry, boolean exists, NodeChange change) throws Contradiction {
-    if (entry.node.exists() != exists) {
-      throw contradiction(change);
-    }
-    return entry.node;
-  }
-
   private static Contradiction contradiction(NodeChange change) {
     return new Contradiction(
         "the change to %.200s at zxid 0x%x does not follow from what the standby holds"
             .formatted(change.path(), change.zxid()));
   }
 
+  /** A new node takes its lead at once, and a container with its first child. */
   private void put(Entry entry, Node node) {
-    entry.node = node;
+    boolean isDue = node.exists() && entry.node.children().created() == 0;
+    long lead = isDue ? LEAD.stepAt(entry.path, node) : 0;
+    entry.node = lead == 0 ? node : node.with(node.children().skipping(lead, node.pzxid()));
     if (!entry.isListed) {
       entry.isListed = true;
       changed.add(entry);

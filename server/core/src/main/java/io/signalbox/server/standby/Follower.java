@@ -251,7 +251,7 @@ final class Follower {
     rules = look.rules.isPresent() ? look.rules : rules;
     looking = beginToLook(primary, clock.millis(), look.primary.lastOrder());
     Source source = replica.state().source();
-    if (look.primary.whyNotToFollow(source).isEmpty()
+    if (look.primary.whyNotToFollow().isEmpty()
         && look.primary.stream().hasAllAfter(source.stream(), position)) {
       fetching = reader.fetch(position, look.primary.stream().end());
     }

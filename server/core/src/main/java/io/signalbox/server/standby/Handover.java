@@ -1,5 +1,6 @@
 package io.signalbox.server.standby;
 
+import io.signalbox.contract.Limits;
 import io.signalbox.contract.Outcome;
 import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.ReadView;
@@ -26,6 +27,9 @@ import java.util.random.RandomGenerator;
 final class Handover {
   /** A standby that gets level in this time has caught up. */
   private static final Duration CLOSE_BEHIND = Duration.ofSeconds(1);
+
+  /** A transaction must commit while its version lasts. */
+  private static final Duration MAX_LOOK = Limits.VERSION_LIFETIME.minus(Limits.MAX_IDLE_AGE);
 
   private final BlockingStore primary;
   private final BlockingStore store;
@@ -76,10 +80,11 @@ final class Handover {
       throw new Refusal(
           "the standby has copied the tree again meanwhile: run 'signalbox promote' again");
     }
+    requireNearness();
     try {
       Follower follower = new Follower(primary, replica, clock, random.nextLong(), () -> 0);
       follower.primary().requireHistoryOf(replica.state());
-      requireNo(follower.primary().whyNotToFollow(source));
+      requireNo(follower.primary().whyNotToFollow());
       if (!follower.primary().leadsOnFrom(replica.state())) {
         throw new Refusal(
             "the primary has not kept the changes that this standby lacks: run 'signalbox standby'"
@@ -90,6 +95,7 @@ final class Handover {
       comparison.run(follower);
       replica.flush();
       store.skipPast(Promotion.zxidsAbove(replica.state(), clock.instant()));
+      requireNearness();
       catchUp(follower);
       requireRoom();
       Optional<Long> stop = stop();
@@ -109,7 +115,10 @@ final class Handover {
         PrimaryState::in,
         (seen, into) -> {
           requireOwn(seen);
-          if (seen.tentativeStop().isPresent()) {
+          if (seen.stream().hasMoved()) {
+            throw new TransferFailure(
+                "the primary has been moved or exported: name the cluster that serves in its place with --primary");
+          } else if (seen.tentativeStop().isPresent()) {
             TentativeStop.settle(into);
           } else if (seen.stoppedFor().isEmpty()) {
             Failover.stop(source.stream(), into);
@@ -161,13 +170,13 @@ final class Handover {
         PrimaryState::in,
         (seen, into) -> {
           requireOwn(seen);
-          if (!seen.stream().records(source.stream()) || seen.whyNotToFollow(source).isPresent()) {
+          if (!seen.stream().records(source.stream()) || seen.whyNotToFollow().isPresent()) {
             throw new TransferFailure("the primary has just given this standby up");
           } else if (seen.stoppedFor().isEmpty()) {
             TentativeStop.begin(source.stream(), id, into);
           }
         });
-    progress.accept(new Progress("The primary is stopped. Applying its last changes", 0, 0));
+    progress.accept(new Progress("Stopping the primary, and applying its last changes", 0, 0));
     PrimaryState seen = primary.look(PrimaryState::in);
     requireStopped(seen, seen.tentativeStop());
     return seen.tentativeStop();
@@ -198,6 +207,18 @@ final class Handover {
       throw new TransferFailure(
           "the primary was stopped for another standby, which serves in its place");
     }
+  }
+
+  /** Over a slower link the stop might commit, and then neither be settled nor taken back. */
+  private void requireNearness() throws Refusal {
+    for (int tries = 0; tries < 2; tries++) {
+      long begunMillis = clock.millis();
+      var _ = primary.look(PrimaryState::in);
+      if (clock.millis() - begunMillis < MAX_LOOK.toMillis()) {
+        return;
+      }
+    }
+    throw new Refusal("the primary is not down, but answers too slowly to be stopped safely");
   }
 
   private void requireRoom() throws Refusal {

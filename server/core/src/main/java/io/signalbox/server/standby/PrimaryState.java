@@ -17,21 +17,14 @@ import java.util.OptionalLong;
 /**
  * What a standby needs to know of its primary at one version, besides the changes.
  *
- * @param stoppedFor the stream of the standby whose promotion has stopped it
  * @param tentativeStop as {@link TentativeStop#id}
  */
 record PrimaryState(
-    StreamState stream,
-    Optional<Ancestry> ancestry,
-    OptionalLong stoppedFor,
-    Optional<Long> tentativeStop,
-    long lastOrder,
-    int longestTimeoutMillis) {
+    StreamState stream, Optional<Long> tentativeStop, long lastOrder, int longestTimeoutMillis) {
+
   static PrimaryState in(ReadView view) {
     return new PrimaryState(
         StreamState.of(Role.STANDBY, view),
-        view.get(Ancestry.stored()),
-        Failover.stoppedFor(view),
         TentativeStop.id(view),
         view.get(RuleTable.lastOrder()),
         Failover.longestTimeoutMillis(view));
@@ -41,8 +34,13 @@ record PrimaryState(
     return stream.version();
   }
 
+  OptionalLong stoppedFor() {
+    return stream.stoppedFor();
+  }
+
   boolean is(Source source) {
-    return ancestry.filter(source.ancestry()::isOfTheSameCopyAs).isPresent();
+    return stream.isClusterOf(source.ancestry(), source.stream())
+        || stream.isClusterOf(source.ancestry(), source.stream() + 1);
   }
 
   /** Whether it has every change that the standby lacks. */
@@ -58,26 +56,34 @@ record PrimaryState(
         .isPresent();
   }
 
-  Optional<String> whyNotToFollow(Source source) {
-    return Optional.empty();
+  Optional<String> whyNotToFollow() {
+    return stream.hasMoved()
+        ? Optional.of(
+            "the primary was stopped for an export or a planned move, and its tree goes on elsewhere: run 'signalbox standby' with the new cluster as --primary")
+        : Optional.empty();
   }
 
-  /** Throws if its history has parted from the one that the standby followed. */
+  /** Throws if its history has parted from the one that the standby has followed. */
   void requireHistoryOf(State standby) throws Contradiction {
+    Source source = standby.source();
     OptionalLong shared =
-        stream.setBackTo(
-            standby.source().stream(), standby.position(), standby.standing().cursorZxid());
-    if (shared.isPresent()) {
+        stream.partsAfter(
+            source.ancestry(),
+            source.stream(),
+            standby.position(),
+            standby.standing().cursorZxid());
+    if (shared.isEmpty() || !is(source)) {
+      return;
+    } else if (standby.standing().lastChangeZxid() <= shared.getAsLong()) {
       throw new Contradiction(
-          standby.standing().lastChangeZxid() <= shared.getAsLong()
-              ? new Verdict(
-                  Trust.DIFFERS,
-                  "the primary has begun a new history after zxid 0x%x"
-                      .formatted(shared.getAsLong()))
-              : new Verdict(
-                  Trust.FORKED,
-                  "the primary may have lost its writes after zxid 0x%x"
-                      .formatted(shared.getAsLong())));
+          "the primary has begun a new history after zxid 0x%x".formatted(shared.getAsLong()));
     }
+    long namesSkipped = stream.ancestry().map(Ancestry::namesSkipped).orElse(0L);
+    throw new Contradiction(
+        new Verdict(
+            Trust.FORKED,
+            "the primary has lost writes after zxid 0x%x".formatted(shared.getAsLong()),
+            version(),
+            Math.max(0, namesSkipped - source.ancestry().namesSkipped())));
   }
 }

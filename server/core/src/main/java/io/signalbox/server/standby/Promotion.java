@@ -2,35 +2,23 @@ package io.signalbox.server.standby;
 
 import io.signalbox.contract.Limits;
 import io.signalbox.server.archive.Moment;
-import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.schema.Ancestry;
-import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.Failover;
-import io.signalbox.server.schema.ImportLock;
-import io.signalbox.server.schema.NodeChange;
-import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.RuleTable;
-import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.StandbyTable.Loss;
 import io.signalbox.server.schema.StandbyTable.Phase;
 import io.signalbox.server.schema.StandbyTable.State;
 import io.signalbox.server.schema.StandbyTable.Trust;
 import io.signalbox.server.schema.StandbyTable.Verdict;
-import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
-import io.signalbox.server.tenants.Eviction;
 import io.signalbox.server.transfer.BlockingStore;
-import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Leap;
 import io.signalbox.server.transfer.Progress;
 import io.signalbox.server.transfer.TransferFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
@@ -57,6 +45,15 @@ public final class Promotion {
       boolean isPrimaryStopped,
       Verdict verdict) {}
 
+  /** What the restores and promotions of a tree leave for each other, outside any store. */
+  public interface Notes {
+    /** The leap that also clears the others, given what this standby would need by itself. */
+    Leap clearing(Leap alone, Ancestry ancestry, State standby, Instant now);
+
+    /** Comes before the branch is served, which has its parent's changes through the zxid. */
+    void leave(Ancestry branch, long zxid, Instant now);
+  }
+
   /** Brings the tree as far as it will come, and ends the phase in which it follows. */
   private interface Completion {
     void run(Replica replica) throws Refusal;
@@ -69,6 +66,7 @@ public final class Promotion {
       "changes still arrive from the primary, so it is not down: run this where 'signalbox standby' runs, and without --primary-is-down";
 
   private final BlockingStore store;
+  private final Notes notes;
   private final InstantSource clock;
   private final RandomGenerator random;
   private final Consumer<Progress> progress;
@@ -78,10 +76,12 @@ public final class Promotion {
 
   public Promotion(
       BlockingStore store,
+      Notes notes,
       InstantSource clock,
       RandomGenerator random,
       Consumer<Progress> progress) {
     this.store = store;
+    this.notes = notes;
     this.clock = clock;
     this.random = random;
     this.progress = progress;
@@ -126,12 +126,16 @@ public final class Promotion {
             // A primary that was itself promoted may still be waiting out a lost lock.
             Loss loss =
                 primary.look(Failover::hasEmbargo)
-                    ? new Loss(0, longestTimeoutMillis(replica))
+                    ? new Loss(0, replica.longestTimeoutMillis())
                     : Loss.NONE;
+            Ancestry whole = primary.look(Ancestry::in).orElseThrow();
             State state = replica.state();
             replica.commit(
                 state.with(state.standing().judged(Verdict.SOUND)).promoting(loss),
-                this::announceRules);
+                into -> {
+                  StandbyTable.writeAncestry(whole, into);
+                  announceRules(into);
+                });
           });
     } catch (Refusal | TransferFailure failure) {
       String ofPrimary = handover.abandon();
@@ -165,8 +169,8 @@ public final class Promotion {
             Loss loss =
                 new Loss(
                     Math.max(1, silentMillis - downMillis),
-                    (int) Math.max(0, longestTimeoutMillis(replica) - downMillis));
-            raiseCounters(replica, marginFor(loss) - Draft.LEAD.counterMargin());
+                    (int) Math.max(0, replica.longestTimeoutMillis() - downMillis));
+
             if (state.verdict().trust() != Trust.SOUND) {
               // An ephemeral whose deletion was skipped must still expire.
               store.forEachNode(node -> replica.owners().note(node.owner()));
@@ -232,7 +236,7 @@ public final class Promotion {
         if (replica.state().phase() == Phase.FOLLOWING) {
           completion.run(replica);
         }
-        open(replica);
+        new Opening(store, replica, notes, random, progress).run(clock.instant());
         return;
       } catch (TransferFailure failure) {
         state = state();
@@ -256,105 +260,15 @@ public final class Promotion {
               + (isPrimaryStopped ? ". Its primary is stopped too" : ""));
     }
     State state = state();
-    Ancestry ancestry = store.look(view -> view.get(Ancestry.stored())).orElseThrow();
+    Ancestry ancestry = store.look(Ancestry::in).orElseThrow();
     return new Result(
         new Moment(state.zxid(), state.millis()),
         state.loss(),
-        new Leap(ancestry.branch(), marginFor(state.loss())),
+        new Leap(
+            ancestry.branch(), ancestry.namesSkipped() - state.source().ancestry().namesSkipped()),
         ancestry,
         first.phase() != Phase.PROMOTED,
         isPrimaryStopped,
         state.verdict());
-  }
-
-  /** Starts the old sessions' clocks, which is after the primary's stop, and lets clients in. */
-  private void open(Replica replica) {
-    State state = replica.state();
-    Instant now = clock.instant();
-    long aboveZxid =
-        state.loss().isNothing()
-            ? Math.max(state.zxid(), store.look(ReadView::version) - 1)
-            : zxidsAbove(state, now);
-    store.skipPast(aboveZxid);
-    int longestMillis = longestTimeoutMillis(replica);
-    Map<Long, Integer> timeouts = replica.owners().timeouts();
-    replica.commitForEach(
-        timeouts.keySet(),
-        (session, into) -> {
-          int millis = timeouts.getOrDefault(session, Owners.UNKNOWN);
-          startSession(session, millis == Owners.UNKNOWN ? longestMillis : millis, into);
-        });
-    Tables tables = store.tables();
-    replica.commit(
-        state.in(Phase.PROMOTED),
-        into -> {
-          if (state.loss().embargoMillis() > 0) {
-            long session = random.nextLong(1, Long.MAX_VALUE);
-            startSession(session, state.loss().embargoMillis(), into);
-            Failover.imposeEmbargo(session, into);
-          }
-          StandbyTable.forgetOwners(into);
-          tables.storeTime().writeSource(state.millis(), into);
-          state.source().ancestry().restored(aboveZxid, marginFor(state.loss()), now).write(into);
-          tables.importLock().open(state.zxid(), true, into);
-        });
-  }
-
-  /** Nobody can resume it, so it keeps its ephemerals until it expires. */
-  private void startSession(long session, int timeoutMillis, TransactionBuilder into) {
-    var state =
-        new SessionState(
-            true,
-            ImportLock.State.LOADED_EPOCH,
-            timeoutMillis,
-            0,
-            Eviction.unknownPassword(random));
-    store.tables().sessions().write(session, state, into);
-    store.tables().expiry().writeHeartbeat(session, timeoutMillis, 0, into);
-  }
-
-  /** If no server of the primary has told its limit, it is taken to be the usual one. */
-  private static int longestTimeoutMillis(Replica replica) {
-    int told = replica.state().longestTimeoutMillis();
-    int limit = told > 0 ? told : (int) ServerSettings.DEFAULTS.maxSessionTimeout().toMillis();
-    return replica.owners().timeouts().values().stream().reduce(limit, Math::max);
-  }
-
-  private static long marginFor(Loss loss) {
-    return Math.max(
-        Draft.LEAD.counterMargin(), Leap.over(0, Duration.ofMillis(loss.millis())).counterMargin());
-  }
-
-  /**
-   * For a standby that has missed more than its counters' lead covers. To do it twice only skips
-   * more names.
-   */
-  private void raiseCounters(Replica replica, long margin) {
-    if (margin == 0) {
-      return;
-    }
-    Leap leap = new Leap(0, margin);
-    State state = replica.state();
-    List<NodeChange> raises = new ArrayList<>();
-    store.forEachNode(
-        node -> {
-          long by = ((Item.Node) leap.raise(node)).childrenCreated() - node.childrenCreated();
-          if (by > 0) {
-            raises.add(
-                new NodeChange(
-                    node.pzxid(),
-                    state.millis(),
-                    Author.REAPER,
-                    node.path(),
-                    new NodeChange.CounterRaised(by)));
-          }
-          progress.accept(new Progress("Reading counters", raises.size(), 0));
-        });
-    long done = 0;
-    for (List<NodeChange> portion : Replica.portions(raises)) {
-      replica.applyOwn(portion, state.position());
-      done += portion.size();
-      progress.accept(new Progress("Raising counters", done, raises.size()));
-    }
   }
 }

@@ -4,15 +4,16 @@ import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
 import io.signalbox.server.archive.StreamReader.Batch;
+import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.NodeChange;
+import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.StandbyTable.State;
 import io.signalbox.server.schema.StandbyTable.Unfinished;
 import io.signalbox.server.schema.StoredFormat;
-import io.signalbox.server.schema.StreamPosition;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.LoadedQuotas;
@@ -77,6 +78,7 @@ final class Replica {
   private final BlockingStore store;
   private final long loader;
   private final Owners owners;
+  private final Paces paces;
   private LoadedQuotas quotas;
   private final Draft draft = new Draft();
 
@@ -101,15 +103,17 @@ final class Replica {
     this.store = store;
     this.loader = loader;
     this.owners = new Owners(store.look(view -> view.get(StandbyTable.owners())));
+    this.paces = new Paces(store.look(view -> view.get(StandbyTable.paces())));
     this.state = requireOwn(store.look(Seen::in)).state.orElseThrow();
     this.sent = state;
     this.durable = state;
     if (state.standing().partlyApplied() > 0) {
       countQuotas(0);
       Unfinished whole = store.look(view -> view.get(StandbyTable.unfinished()));
-      applyOwn(
-          whole.changes().subList(state.standing().partlyApplied(), whole.changes().size()),
-          whole.end());
+      List<NodeChange> rest =
+          whole.changes().subList(state.standing().partlyApplied(), whole.changes().size());
+      applyOwn(List.of(new Batch(rest, whole.end())));
+      flush();
     }
     countQuotas(state.phase() == StandbyTable.Phase.LOADING ? 0 : Integer.MAX_VALUE);
   }
@@ -180,6 +184,17 @@ final class Replica {
     return owners;
   }
 
+  Paces paces() {
+    return paces;
+  }
+
+  /** If no server of the primary has told its limit, it is taken to be the usual one. */
+  int longestTimeoutMillis() {
+    int told = state.longestTimeoutMillis();
+    int limit = told > 0 ? told : (int) ServerSettings.DEFAULTS.maxSessionTimeout().toMillis();
+    return owners.timeouts().values().stream().reduce(limit, Math::max);
+  }
+
   /**
    * Sends some changes to the store, and does not wait for the last of them.
    *
@@ -221,15 +236,14 @@ final class Replica {
     }
   }
 
-  /** Commits changes that are known to follow from this tree, and leaves its time as it is. */
-  void applyOwn(List<NodeChange> changes, StreamPosition end) {
+  /** Sends changes that are known to follow from this tree, and leaves its time as it is. */
+  void applyOwn(List<Batch> batches) {
     long millis = state.millis();
     try {
-      apply(List.of(new Batch(changes, end)), millis, it -> it.at(end, millis), _ -> {});
+      apply(batches, millis, it -> it.at(it.position(), millis), _ -> {});
     } catch (Contradiction _) {
       throw takenOver();
     }
-    flush();
   }
 
   /** Stores what has contradicted the tree. After that this replica is of no more use. */
@@ -315,16 +329,15 @@ final class Replica {
         bytes = 0;
       }
       NodeChange last = batch.changes().getLast();
+      long millis = Math.min(last.millis(), latestMillis);
       State after =
-          state
-              .at(batch.end(), Math.min(last.millis(), latestMillis))
-              .with(state.standing().changedAt(last.zxid()));
+          state.at(batch.end(), millis).with(state.standing().changedAt(last.zxid(), millis));
       if (state.standing().partlyApplied() > 0
           || (more > MAX_WHOLE_BYTES && batch.changes().size() > 1)) {
         spread(batch, reading.part, after, full);
       } else {
         for (NodeChange change : batch.changes()) {
-          applyNext(change, reading.part);
+          applyNext(change, reading.part, millis);
         }
         state = after;
         bytes += more;
@@ -354,7 +367,7 @@ final class Replica {
         full.add(finish(new TransactionBuilder(false)));
         bytes = 0;
       }
-      applyNext(change, part);
+      applyNext(change, part, after.millis());
       applied++;
       bytes += weightBytes(change);
     }
@@ -365,10 +378,13 @@ final class Replica {
     full.subList(first, full.size()).forEach(TransactionBuilder::excuseGrowth);
   }
 
-  private void applyNext(NodeChange change, Draft.Part part) throws Contradiction {
+  private void applyNext(NodeChange change, Draft.Part part, long millis) throws Contradiction {
     part.applyNext();
     if (change.effect() instanceof NodeChange.Created created) {
       owners.note(created.owner());
+      if (Paths.looksNumbered(change.path())) {
+        paces.noteChild(Paths.parent(change.path()), millis);
+      }
     }
   }
 
@@ -386,7 +402,7 @@ final class Replica {
           case NodeChange.Created it -> it.data().length() + it.acl().length;
           case NodeChange.DataSet it -> it.data().length();
           case NodeChange.AclSet it -> it.acl().length;
-          case NodeChange.Deleted _, NodeChange.CounterRaised _ -> 0;
+          case NodeChange.Deleted _, NodeChange.CounterRaised _, NodeChange.MadePersistent _ -> 0;
         };
   }
 
@@ -394,6 +410,7 @@ final class Replica {
     draft.write(store.tables(), quotas, builder);
     quotas.write(builder);
     owners.write(builder);
+    paces.write(builder);
     StandbyTable.write(state, builder);
     store.tables().importLock().dependOn(builder);
     return builder;

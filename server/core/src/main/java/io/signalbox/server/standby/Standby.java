@@ -248,7 +248,7 @@ public final class Standby {
     }
     if (seen.stream().cursor().isEmpty() || seen.hasStandbyBesides(source)) {
       return Optional.of(End.TURNED_OFF);
-    } else if (seen.whyNotToFollow(source).orElse(null) instanceof String objection) {
+    } else if (seen.whyNotToFollow().orElse(null) instanceof String objection) {
       return leaveOff(objection);
     } else if (state.phase() != Phase.FOLLOWING) {
       loadBase(replica);
@@ -333,7 +333,7 @@ public final class Standby {
           "a standby needs the format of 0.4: confirm its upgrade with 'signalbox upgrade'");
     }
     Ancestry ancestry = BackupNote.ancestryOf(primary, clock.instant());
-    if (store.look(view -> view.get(Ancestry.stored())).equals(Optional.of(ancestry))) {
+    if (store.look(Ancestry::in).equals(Optional.of(ancestry))) {
       throw new TransferFailure("the standby and the primary are the same cluster");
     }
     var state =
@@ -344,7 +344,7 @@ public final class Standby {
             clock.millis(),
             0,
             Loss.NONE,
-            Standing.ofCopyAt(0));
+            Standing.ofCopyAt(0, 0));
     // A store that cannot raise its zxids must say so now, and not in a disaster.
     store.skipPast(Promotion.zxidsAbove(state, clock.instant()));
     long loader = newLoader();
@@ -400,20 +400,23 @@ public final class Standby {
     long begunMillis = clock.millis();
     try (Base base = host.copyBase()) {
       StreamPosition position = StreamPosition.ofVersion(base.zxid());
-      skipChanges(source.stream(), position);
+      skipChanges(source, position, begunMillis);
       Inventory inventory = new Inventory(base.zxid());
       Set<Long> owners = new LinkedHashSet<>();
       Map<Long, Integer> timeouts = new HashMap<>();
+      long lastChangeMillis = 0;
       for (Item item : base) {
         if (item instanceof Item.Session session) {
           timeouts.put(session.id(), session.timeoutMillis());
         } else {
           inventory.add(Draft.LEAD.raise(item));
         }
-        if (item instanceof Item.Node node && node.owner() != 0) {
+        if (item instanceof Item.Node node) {
           owners.add(node.owner());
+          lastChangeMillis = Math.max(lastChangeMillis, Math.min(begunMillis, node.mtime()));
         }
       }
+      owners.remove(0L);
       var state =
           new State(
               Phase.LOADING,
@@ -422,7 +425,7 @@ public final class Standby {
               begunMillis,
               primary.look(Failover::longestTimeoutMillis),
               Loss.NONE,
-              Standing.ofCopyAt(base.zxid()));
+              Standing.ofCopyAt(base.zxid(), lastChangeMillis));
       long loader = newLoader();
       store.transact(
           Occupancy::of,
@@ -430,6 +433,7 @@ public final class Standby {
             if (now.importLock().loader() == old.loader()) {
               now.emptyAndLock(loader, base.zxid(), store.tables(), into);
               RuleTable.writeRules(new byte[0], into);
+              StandbyTable.writeAncestry(source.ancestry(), into);
               StandbyTable.write(state, into);
             } else if (now.importLock().loader() != loader) {
               throw Replica.takenOver();
@@ -459,19 +463,18 @@ public final class Standby {
   }
 
   /** So that the backlog need not have room for both the copying and the loading of a base. */
-  private void skipChanges(long stream, StreamPosition through) {
+  private void skipChanges(Source source, StreamPosition through, long millis) {
     long maxBytes = host.maxBacklogBytes();
     primary.transact(
         view -> StreamState.of(Role.STANDBY, view),
         (seen, into) -> {
-          if (seen.hasAllAfter(stream, through)) {
+          if (seen.ancestry().filter(source.ancestry()::isOfTheSameCopyAs).isEmpty()) {
+            throw new TransferFailure("the primary has begun a new history during the copy");
+          } else if (seen.hasAllAfter(source.stream(), through)) {
             Cursor old = seen.cursor().orElseThrow();
             long bytes = seen.readers().appendedBytes();
             primary.tables().stream()
-                .advance(
-                    old.moved(reader, through, old.millis(), bytes, maxBytes),
-                    seen.readers(),
-                    into);
+                .advance(old.moved(reader, through, millis, bytes, maxBytes), seen.readers(), into);
           }
         });
   }
@@ -514,7 +517,7 @@ public final class Standby {
       throw new TransferFailure(
           "this is the standby of another cluster (%s), and was left as it is: name that one, or use a new store"
               .formatted(state.source().location()));
-    } else if (seen.whyNotToFollow(state.source()).orElse(null) instanceof String objection) {
+    } else if (seen.whyNotToFollow().orElse(null) instanceof String objection) {
       throw new TransferFailure(objection);
     } else if (seen.hasStandbyBesides(state.source())) {
       throw hasAnother();

@@ -9,11 +9,14 @@ import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -92,6 +95,13 @@ public final class BlockingStore {
               scan.addTree();
               access.refresh(() -> scan.run(() -> done.accept(true)));
             });
+  }
+
+  /** The same for some paths. */
+  public void forEachNode(Collection<String> paths, BiConsumer<String, Optional<Item.Node>> visit) {
+    for (Set<String> left = new LinkedHashSet<>(paths); !left.isEmpty(); ) {
+      var _ = readNodes(List.copyOf(left), visit.andThen((path, _) -> left.remove(path)));
+    }
   }
 
   /**
@@ -176,20 +186,27 @@ public final class BlockingStore {
     return waiter.await(() -> begun);
   }
 
-  /** Decides some transactions at one version, and makes one attempt at each, side by side. */
+  /**
+   * Decides some transactions at one version, and makes one attempt at each, side by side. The
+   * outcomes are in their order.
+   */
   public List<Outcome> tryToCommit(
       long version, List<Function<ReadView, TransactionBuilder>> decisions) {
     return call(
         (access, done) -> {
-          List<Outcome> outcomes = new ArrayList<>();
-          Consumer<Outcome> collect =
-              outcome -> {
-                outcomes.add(outcome);
-                if (outcomes.size() == decisions.size()) {
-                  done.accept(outcomes);
-                }
-              };
-          decisions.forEach(decide -> access.attempt(version, decide, collect));
+          Map<Integer, Outcome> outcomes = new TreeMap<>();
+          for (int i = 0; i < decisions.size(); i++) {
+            int number = i;
+            access.attempt(
+                version,
+                decisions.get(i),
+                outcome -> {
+                  outcomes.put(number, outcome);
+                  if (outcomes.size() == decisions.size()) {
+                    done.accept(List.copyOf(outcomes.values()));
+                  }
+                });
+          }
         });
   }
 

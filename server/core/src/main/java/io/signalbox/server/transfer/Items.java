@@ -18,10 +18,10 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what the server's tables hold into items, and back. */
-final class Items {
+public final class Items {
   private Items() {}
 
-  static Item.Node of(String path, Node node, byte @Nullable [] data) {
+  public static Item.Node of(String path, Node node, byte @Nullable [] data) {
     Node.Identity identity = node.identity();
     return new Item.Node(
         path,
@@ -71,8 +71,8 @@ final class Items {
     switch (change.itemId()) {
       case ItemId.Path(String path) -> {
         Node blank = Nodes.blank(path);
-        Node before = change.before().map(item -> toNode((Item.Node) item, blank)).orElse(blank);
-        Node after = change.after().map(item -> toNode((Item.Node) item, blank)).orElse(Node.NONE);
+        Node before = change.before().map(item -> toNode((Item.Node) item)).orElse(blank);
+        Node after = change.after().map(item -> toNode((Item.Node) item)).orElse(Node.NONE);
         tables.nodes().write(path, before, sharingParts(before, after), into);
         if (quotas != null) {
           quotas.note(path, before, after);
@@ -114,7 +114,8 @@ final class Items {
         .with(before.children().equals(after.children()) ? before.children() : after.children());
   }
 
-  private static Node toNode(Item.Node item, Node blank) {
+  public static Node toNode(Item.Node item) {
+    Node blank = Nodes.blank(item.path());
     int builtIn = blank.children().builtIn();
     long deleted = builtIn + item.childrenCreated() - item.children();
     boolean neverHadAny =

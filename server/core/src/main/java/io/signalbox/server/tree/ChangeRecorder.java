@@ -73,6 +73,10 @@ final class ChangeRecorder {
     add(path, new NodeChange.AclSet(after.identity().acl(), after.identity().aversion()));
   }
 
+  void madePersistent(String path) {
+    add(path, new NodeChange.MadePersistent());
+  }
+
   void counterRaised(String path, long by) {
     add(path, new NodeChange.CounterRaised(by));
   }

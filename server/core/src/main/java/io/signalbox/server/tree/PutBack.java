@@ -104,15 +104,14 @@ public record PutBack(
     Node node = txn.node(path, Aspect.IDENTITY);
     // The ACL goes first, so that only those who could read the old data hear of them.
     if (!Arrays.equals(node.identity().acl(), acl)) {
-      Node.Identity old = node.identity();
-      node =
-          node.with(
-              new Node.Identity(
-                  old.czxid(), old.ctime(), old.owner(), old.lifespan(), aversion, acl));
+      node = node.with(node.identity().withAcl(acl, aversion));
       txn.putAcl(path, node);
     }
     if (!Arrays.equals(txn.data(path, node), data)) {
       txn.putData(path, node.with(Node.Content.of(txn.zxid(), txn.nowMillis(), version, data)));
+    }
+    if (node.identity().lifespan().isLimited() && !lifespan.isLimited()) {
+      txn.makePersistent(path, txn.node(path, Aspect.IDENTITY));
     }
   }
 }

@@ -509,6 +509,13 @@ public final class TreeTransaction extends Tree {
     }
   }
 
+  void makePersistent(String path, Node node) {
+    put(touched(path), node.with(node.identity().persistent()));
+    if (recorder != null) {
+      recorder.madePersistent(path);
+    }
+  }
+
   /** Skips so many of the sequential names under a node that has been looked at. */
   void raiseCounter(String path, long by) {
     Entry entry = touched(path);

@@ -396,11 +396,30 @@ class StoredBytesTest {
                   6,
                   new StandbyTable.Loss(7, 8),
                   new StandbyTable.Standing(
-                      new StandbyTable.Verdict(StandbyTable.Trust.FORKED, "why"), 9, 10, 0)),
+                      new StandbyTable.Verdict(StandbyTable.Trust.FORKED, "why", 11, 12),
+                      9,
+                      13,
+                      10,
+                      0)),
               into);
           StandbyTable.writeOwner(SESSION, 30_000, into);
           Failover.imposeEmbargo(SESSION, into);
         });
+    show(
+        "What else a standby keeps",
+        into -> {
+          StandbyTable.writesOf(
+                  new StandbyTable.Unfinished(
+                      List.of(
+                          new NodeChange(
+                              OLD_ZXID, 1, Author.REAPER, "/a", new NodeChange.MadePersistent())),
+                      new StreamPosition(OLD_ZXID)))
+              .forEach(write -> write.accept(into));
+          StandbyTable.notePulse(into);
+          StandbyTable.writeAncestry(new Ancestry(1, 2, 2027, 3), into);
+          StandbyTable.writePace("/a", 500, into);
+        });
+    show("A stop that is not final", into -> TentativeStop.begin(1, 2, into));
     show("A stream", into -> ChangeStream.start(cursor, into));
     show("A dropped stream", into -> tables.stream().drop(cursor, readers, into));
     NodeChange.Data data = NodeChange.Data.of(new byte[] {'x'});

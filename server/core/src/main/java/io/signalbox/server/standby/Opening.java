@@ -1,0 +1,158 @@
+package io.signalbox.server.standby;
+
+import io.signalbox.runtime.Release;
+import io.signalbox.server.archive.StreamReader.Batch;
+import io.signalbox.server.schema.Ancestry;
+import io.signalbox.server.schema.Author;
+import io.signalbox.server.schema.Failover;
+import io.signalbox.server.schema.ImportLock;
+import io.signalbox.server.schema.NameOffsets;
+import io.signalbox.server.schema.NodeChange;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.SessionState;
+import io.signalbox.server.schema.StandbyTable;
+import io.signalbox.server.schema.StandbyTable.Loss;
+import io.signalbox.server.schema.StandbyTable.Phase;
+import io.signalbox.server.schema.StandbyTable.State;
+import io.signalbox.server.schema.StandbyTable.Verdict;
+import io.signalbox.server.schema.StoredFormat;
+import io.signalbox.server.schema.Tables;
+import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.tenants.Eviction;
+import io.signalbox.server.transfer.BlockingStore;
+import io.signalbox.server.transfer.Item;
+import io.signalbox.server.transfer.Leap;
+import io.signalbox.server.transfer.Progress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The last part of a promotion, which needs the primary no more. It jumps ahead of all that another
+ * copy may have given out, starts the old sessions' clocks, and lets clients in. To repeat a part
+ * of that only skips more names.
+ */
+record Opening(
+    BlockingStore store,
+    Replica replica,
+    Promotion.Notes notes,
+    RandomGenerator random,
+    Consumer<Progress> progress) {
+
+  void run(Instant now) {
+    State state = replica.state();
+    Ancestry branch = leap(now);
+    int longestMillis = replica.longestTimeoutMillis();
+    Map<Long, Integer> timeouts = replica.owners().timeouts();
+    replica.commitForEach(
+        timeouts.keySet(),
+        (session, into) -> {
+          int millis = timeouts.getOrDefault(session, Owners.UNKNOWN);
+          startSession(session, millis == Owners.UNKNOWN ? longestMillis : millis, into);
+        });
+    notes.leave(branch, state.zxid(), now);
+    Tables tables = store.tables();
+    replica.commit(
+        state.in(Phase.PROMOTED),
+        into -> {
+          if (state.loss().embargoMillis() > 0) {
+            Failover.imposeEmbargo(
+                random.nextLong(1, Long.MAX_VALUE), state.loss().embargoMillis(), tables, into);
+          }
+          StandbyTable.forgetOwnersAndPaces(into);
+          tables.storeTime().writeSource(state.millis(), into);
+          branch.write(into);
+          tables.importLock().open(state.zxid(), true, into);
+        });
+  }
+
+  /** Moves zxids and counters ahead, and gives the branch that begins there. */
+  private Ancestry leap(Instant now) {
+    State state = replica.state();
+    Ancestry parent = store.look(StandbyTable::ancestry).orElse(state.source().ancestry());
+    Leap leap = notes.clearing(leapAlone(now), parent, state, now);
+    store.skipPast(leap.aboveZxid());
+    int format = store.look(StoredFormat::check).orElse(0);
+    boolean isWhole = state.loss().isNothing();
+    Ancestry branch =
+        leap.branch(
+            parent, state.zxid(), isWhole ? Ancestry.Cause.HANDOVER : Ancestry.Cause.LOSS, now);
+    long lacking = leap.counterMargin() - Draft.LEAD.counterMargin();
+    if (isWhole && format >= Release.FORMAT_0_5) {
+      // Only a note asks for more, and that of a rehearsal must not keep both clusters down for
+      // long.
+      return new Leap(0, lacking).skippingNames(branch, NameOffsets.EVERY_PARENT, format);
+    }
+    raiseCounters(lacking);
+    return leap.skippingNames(branch, state.zxid(), format);
+  }
+
+  private Leap leapAlone(Instant now) {
+    State state = replica.state();
+    Loss loss = state.loss();
+    if (loss.isNothing()) {
+      return new Leap(
+          Math.max(state.zxid(), store.look(ReadView::version) - 1), Draft.LEAD.counterMargin());
+    }
+    Verdict verdict = state.verdict();
+    Duration age = Duration.ofMillis(Math.max(0, now.toEpochMilli() - state.millis()));
+    long names =
+        Leap.over(0, Duration.ofMillis(loss.millis())).counterMargin() + verdict.namesAhead();
+    return new Leap(
+        Math.max(
+            Promotion.zxidsAbove(state, now),
+            Leap.zxidsAfter(Math.max(state.zxid(), verdict.primaryZxid()), age)),
+        Math.max(Draft.LEAD.counterMargin(), names));
+  }
+
+  /** Adds what the counters' lead lacks: so much to each, and more to those of fast parents. */
+  private void raiseCounters(long lacking) {
+    State state = replica.state();
+    List<Batch> raises = new ArrayList<>();
+    Consumer<Item.Node> visit =
+        node -> {
+          long byPace = replica.paces().namesIn(state.loss().millis(), node.path());
+          Leap leap = new Leap(0, Math.max(lacking, byPace - Draft.LEAD.counterMargin()));
+          long by = ((Item.Node) leap.raise(node)).childrenCreated() - node.childrenCreated();
+          if (by > 0) {
+            var raise =
+                new NodeChange(
+                    node.pzxid(),
+                    state.standing().lastChangeMillis(),
+                    Author.REAPER,
+                    node.path(),
+                    new NodeChange.CounterRaised(by));
+            raises.add(new Batch(List.of(raise), state.position()));
+            progress.accept(new Progress("Reading counters", raises.size(), 0));
+          }
+        };
+    if (lacking > 0) {
+      store.forEachNode(visit);
+    } else {
+      store.forEachNode(replica.paces().parents(), (_, node) -> node.ifPresent(visit));
+    }
+    long done = 0;
+    for (List<Batch> portion : Replica.portions(raises)) {
+      replica.applyOwn(portion);
+      done += portion.size();
+      progress.accept(new Progress("Raising counters", done, raises.size()));
+    }
+  }
+
+  /** Nobody can resume it, so it keeps its ephemerals until it expires. */
+  private void startSession(long session, int timeoutMillis, TransactionBuilder into) {
+    var state =
+        new SessionState(
+            true,
+            ImportLock.State.LOADED_EPOCH,
+            timeoutMillis,
+            0,
+            Eviction.unknownPassword(random));
+    store.tables().sessions().write(session, state, into);
+    store.tables().expiry().writeHeartbeat(session, timeoutMillis, 0, into);
+  }
+}

@@ -1,0 +1,172 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.EPHEMERAL;
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.SEQUENTIAL;
+import static io.signalbox.server.Client.create;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.signalbox.contract.Key;
+import io.signalbox.contract.Mutation;
+import io.signalbox.server.archive.Deletions;
+import io.signalbox.server.archive.Undo;
+import io.signalbox.server.archive.When;
+import io.signalbox.server.schema.Ancestry;
+import io.signalbox.server.schema.Failover;
+import io.signalbox.server.standby.Standby;
+import io.signalbox.server.transfer.BlockingStore;
+import io.signalbox.server.transfer.Branching;
+import io.signalbox.server.transfer.Inventory;
+import io.signalbox.server.transfer.Leap;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The standby and the archiver notice wherever their store's history forks. */
+class ForkedReadersTest {
+  private final Regions regions = new Regions(1).start().catchUp();
+  private final Rig rig = regions.primary;
+  private final Archiving archiving = new Archiving(rig);
+  private final Client client = rig.connect(0);
+  private long keptZxid;
+
+  @BeforeEach
+  void follow() throws IOException {
+    archiving.start().awaitBase();
+    keptZxid = client.call(create("/kept", PERSISTENT)).zxid();
+    catchUp();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bothKeepWhatTheStoreHasLostAndGoNoFurther(boolean isOldDisk) throws IOException {
+    Map<Key, byte[]> disk = new TreeMap<>(rig.store.contents());
+    client.must(create("/lost", PERSISTENT));
+    catchUp();
+    catchUp();
+    rig.runFor(ofSeconds(1));
+    if (isOldDisk) {
+      putBack(disk);
+    } else {
+      beginBranch();
+      var request =
+          new Undo.Request(
+              "/kept",
+              "/copy",
+              keptZxid,
+              new Deletions.Choice(Set.of(), Optional.empty()),
+              false,
+              false);
+      assertThatThrownBy(
+              () -> new Undo(archiving.store, archiving.archive(), request, archiving.clock))
+          .hasMessageContaining("do not follow on");
+    }
+
+    assertThat(archiving.step()).isFalse();
+    assertThatThrownBy(archiving::start).hasMessageContaining("has lost writes");
+    assertThatThrownBy(regions::promote)
+        .hasMessageContainingAll("has lost writes", "left as it is");
+    assertThat(Stream.generate(regions::stepPastFailures).limit(10).flatMap(Optional::stream))
+        .contains(Standby.End.LEFT_BEHIND);
+    assertThatThrownBy(regions::start).hasMessageContaining("has lost writes");
+    assertThat(Regions.tree(regions.second)).containsKey("/lost");
+  }
+
+  @Test
+  void aForcedPromotionOfSuchAStandbyLiesAboveTheNewBranch() throws IOException {
+    client.must(create("/lost", PERSISTENT));
+    catchUp();
+    beginBranch();
+    Client.Frame given = rig.connect(0).call(create("/kept/", SEQUENTIAL));
+    assertThatThrownBy(regions::promote).hasMessageContaining("has lost writes");
+    regions.force(Duration.ZERO);
+
+    Client.Frame next = regions.second.connect(0).call(create("/kept/", SEQUENTIAL));
+    assertThat(next.path()).isGreaterThan(given.path());
+    assertThat(next.zxid()).isGreaterThan(given.zxid());
+  }
+
+  @Test
+  void bothGoOnAfterALossThatHasTakenNothingOfTheirs() throws IOException {
+    beginBranch();
+    String given = rig.connect(0).call(create("/kept/", SEQUENTIAL)).path();
+    archiving.awaitBase();
+    regions.outlast(ofSeconds(5));
+    regions.promote();
+
+    assertThat(archiving.archive().gapsAfter(0))
+        .singleElement()
+        .matches(it -> it.from().zxid() == keptZxid);
+    assertThat(Regions.tree(regions.second)).isEqualTo(Regions.tree(rig));
+    assertThat(regions.second.connect(0).call(create("/kept/", SEQUENTIAL)).path())
+        .isGreaterThan(given);
+  }
+
+  @Test
+  void afterAPlannedMoveBothEndWithTheOldStoreAndGoOnWithTheNew() throws IOException {
+    rig.server(0).kill();
+    rig.server(1).kill();
+    rig.commit(into -> Failover.stopForMove(1, into));
+    Copy copy = new Copy(rig).finish();
+    Inventory inventory = copy.inventory();
+    inventory.noteAncestry(
+        Leap.NONE.branch(
+            regions.far().look(Ancestry::in).orElseThrow(),
+            inventory.zxid(),
+            Ancestry.Cause.MOVE,
+            regions.clock.instant()));
+    Rig moved = rig.neighbour();
+    rig.await(copy.beginToLoad(moved, inventory).outcome::isDone);
+    long lock = moved.connect(0).call(create("/lock", EPHEMERAL)).zxid();
+    regions.far().skipPast(lock);
+    assertThat(archiving.step()).isTrue();
+
+    assertThatThrownBy(() -> archiving.archive().zxidOf(When.zxid(lock)))
+        .hasMessageContaining("after the archive's end");
+    assertThatThrownBy(regions::promote).hasMessageContaining("planned move");
+    Archiving there = archiving.movedTo(moved).start().awaitBase();
+    assertThatThrownBy(() -> there.archive().zxidOf(When.zxid(lock))).hasMessageContaining("gap");
+    new Regions(moved, regions.second).start().outlast(ofSeconds(5));
+    assertThat(Regions.tree(regions.second)).isEqualTo(Regions.tree(moved));
+  }
+
+  private void catchUp() throws IOException {
+    regions.catchUp();
+    archiving.catchUp();
+  }
+
+  /** As a forced rejoin does, though the nodes stay. */
+  private void beginBranch() {
+    BlockingStore store = regions.far();
+    Branching branching =
+        store.look(view -> Branching.afterLoss(view, keptZxid, regions.clock.instant()));
+    store.skipPast(branching.aboveZxid());
+    store.transact(Ancestry::in, (_, into) -> branching.ancestry().write(into));
+  }
+
+  /** The tree and the stream as they were, at a version that has long since passed the readers'. */
+  private void putBack(Map<Key, byte[]> disk) {
+    List<Mutation> mutations = new ArrayList<>();
+    for (byte space : new byte[] {'n', 'c', '#', 'S'}) {
+      rig.store.contents().keySet().stream()
+          .filter(key -> key.bytes()[0] == space)
+          .forEach(key -> mutations.add(new Mutation.Clear(key)));
+      disk.keySet().stream()
+          .filter(key -> key.bytes()[0] == space)
+          .forEach(key -> mutations.add(new Mutation.Set(key, disk.get(key))));
+    }
+    Regions.write(regions.far(), mutations);
+  }
+}
