@@ -37,6 +37,7 @@ public final class Run {
 
   private final long seed;
   private final boolean withPileups;
+  private final boolean withReaders;
   private final String options;
   private final World world;
   private final Cluster cluster;
@@ -45,12 +46,17 @@ public final class Run {
   private final Episodes episodes;
   private final Workload workload;
   private final List<Failure> failures = new ArrayList<>();
+  private StreamReaders readers;
   private boolean started;
   private boolean striking;
   private boolean finished;
 
-  private Run(long seed, boolean withPileups, boolean withNetty, Seams seams) {
-    options = (withPileups ? " --pile-ups" : "") + (withNetty ? " --netty-clients" : "");
+  private Run(long seed, boolean withPileups, boolean withNetty, boolean withReaders, Seams seams) {
+    options =
+        (withPileups ? " --pile-ups" : "")
+            + (withNetty ? " --netty-clients" : "")
+            + (withReaders ? " --readers" : "");
+    this.withReaders = withReaders;
     this.withPileups = withPileups;
     this.seed = seed;
     world = World.of(seed, Duration.ofSeconds(withPileups ? 20 : 6));
@@ -82,21 +88,21 @@ public final class Run {
   }
 
   public static Result of(long seed) {
-    return of(seed, false, false);
+    return of(seed, false, false, false);
   }
 
   /** Each option makes another run of the seed. */
-  static Result of(long seed, boolean withPileups, boolean withNetty) {
-    return new Run(seed, withPileups, withNetty, Seams.SOUND).run();
+  static Result of(long seed, boolean withPileups, boolean withNetty, boolean withReaders) {
+    return new Run(seed, withPileups, withNetty, withReaders, Seams.SOUND).run();
   }
 
   static Result of(long seed, Seams seams) {
-    return new Run(seed, false, false, seams).run();
+    return new Run(seed, false, false, false, seams).run();
   }
 
   /** Another run than the plain one of that seed: see {@link Pileups}. Timeouts are longer too. */
   public static Result withPileups(long seed) {
-    return of(seed, true, false);
+    return of(seed, true, false, false);
   }
 
   private Result run() {
@@ -107,6 +113,10 @@ public final class Run {
     } catch (RuntimeException | StackOverflowError thrown) {
       Machine culprit = cluster.lastToRun();
       fail(NO_CRASH, (culprit == null ? "the simulator" : culprit.name) + " threw " + text(thrown));
+    } finally {
+      if (readers != null) {
+        readers.stop();
+      }
     }
     try {
       check();
@@ -129,6 +139,11 @@ public final class Run {
     var impatient =
         new ImpatientClient(
             world, cluster.servers(), evidence -> fail(Promise.ORDERED.toString(), evidence));
+    if (withReaders) {
+      readers =
+          new StreamReaders(
+              world, cluster.backend(), evidence -> fail(StreamReaders.SAME_COPIES, evidence));
+    }
     striking = true;
     strikeLater(chooseFaults());
     if (withPileups) {
@@ -153,6 +168,10 @@ public final class Run {
     if (leftovers.miscountedNodes() != 0) {
       throw new Stuck(
           Promise.ATOMIC, "the count of nodes is off by " + leftovers.miscountedNodes());
+    }
+    if (withReaders) {
+      cluster.serverMachines().forEach(server -> server.process().kill());
+      await(readers.finish()::hasEnded, "the standby or the archiver did not catch up");
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.random.RandomGenerator;
 final class ServerMachine extends Machine {
   static final int CLIENT_PORT = 2181;
   static final int PEER_PORT = 2182;
+  static final Instant START = Instant.parse("2030-01-01T00:00:00Z");
 
   private static final int MAX_CLOCK_JUMP_SECONDS = 86_400;
 
@@ -41,7 +42,7 @@ final class ServerMachine extends Machine {
   private int commitHoldOdds;
   private int readHoldOdds;
   private boolean repeating;
-  private Instant clockOrigin = Instant.parse("2030-01-01T00:00:00Z");
+  private Instant clockOrigin = START;
 
   ServerMachine(World world, int number, Backend backend, Seams seams, MeterRegistry meters) {
     super(world, "server-" + number);

@@ -49,6 +49,11 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Let one client in five send its watches and requests behind its handshakes.")
   private boolean withNetty;
 
+  @Option(
+      names = "--readers",
+      description = "Run a standby and an archiver too, and compare their trees with the store's.")
+  private boolean withReaders;
+
   @Spec private CommandSpec spec;
 
   private final Coverage coverage = new Coverage();
@@ -88,7 +93,7 @@ public final class SimulateCommand implements Callable<Integer> {
     for (long seed; !shouldStop() && (seed = next.getAndIncrement()) <= last; ) {
       // So that a thread dump, or an error that ends the thread, names the seed.
       Thread.currentThread().setName("seed " + seed);
-      report(Run.of(seed, withPileups, withNetty), isOnlySeed);
+      report(Run.of(seed, withPileups, withNetty, withReaders), isOnlySeed);
     }
   }
 
