@@ -2,8 +2,11 @@ package io.signalbox.foundationdb;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.apple.foundationdb.KeyValue;
 import com.apple.foundationdb.Range;
 import com.apple.foundationdb.Transaction;
+import com.apple.foundationdb.tuple.ByteArrayUtil;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -11,7 +14,8 @@ import java.util.function.Consumer;
 /**
  * Raises the cluster's version, as {@code fdbcli}'s advanceversion and {@code fdbrestore} do, but
  * only in a cluster that holds nothing else. It would stall every neighbour for a recovery, and
- * take years from another tree's zxids.
+ * take years from another tree's zxids. A bare header is no neighbour: any command leaves one, even
+ * if it is refused or its prefix is misspelt.
  */
 final class VersionAdvance {
   /** A jump costs a recovery, so ten seconds' worth is waited for. */
@@ -21,6 +25,8 @@ final class VersionAdvance {
       "\u00ff\u00ff/management/min_required_commit_version".getBytes(ISO_8859_1);
 
   private static final byte[] END_OF_USER_KEYS = {(byte) 0xff};
+
+  private static final int MAX_BARE_HEADERS = 64;
 
   private VersionAdvance() {}
 
@@ -41,13 +47,15 @@ final class VersionAdvance {
           answer.run();
         };
     context.when(
-        isAlone(transaction, context.prefix()),
-        alone -> {
-          if (!alone) {
+        keyOfNeighbour(transaction, context.prefix()),
+        key -> {
+          if (key.isPresent()) {
             throw new FoundationDbException(
                 "zxids under the prefix '%s' cannot be raised above 0x%x without harm to the others"
                         .formatted(context.prefix(), versionstamp)
-                    + " who use this FoundationDB. Restore under a new foundationdb.prefix, and"
+                    + " who use this FoundationDB, with keys such as %.100s."
+                        .formatted(ByteArrayUtil.printable(key.get()))
+                    + " Restore under a new foundationdb.prefix, and"
                     + " start its servers afterwards. A standby needs a FoundationDB of its own");
           }
           raise(transaction, to, context, end);
@@ -55,14 +63,30 @@ final class VersionAdvance {
         _ -> end.run());
   }
 
-  private static CompletableFuture<Boolean> isAlone(Transaction transaction, Prefix prefix) {
+  private static CompletableFuture<Optional<byte[]>> keyOfNeighbour(
+      Transaction transaction, Prefix prefix) {
     Range ours = prefix.everything();
-    return transaction
-        .getRange(new byte[0], ours.begin, 1)
-        .asList()
+    return firstKeyInUse(transaction, new Range(new byte[0], ours.begin))
         .thenCombine(
-            transaction.getRange(ours.end, END_OF_USER_KEYS, 1).asList(),
-            (before, after) -> before.isEmpty() && after.isEmpty());
+            firstKeyInUse(transaction, new Range(ours.end, END_OF_USER_KEYS)),
+            (before, after) -> before.or(() -> after));
+  }
+
+  private static CompletableFuture<Optional<byte[]>> firstKeyInUse(
+      Transaction transaction, Range range) {
+    return transaction
+        .getRange(range, MAX_BARE_HEADERS + 1)
+        .asList()
+        .thenApply(
+            rows ->
+                rows.stream()
+                    .filter(
+                        row ->
+                            rows.size() > MAX_BARE_HEADERS
+                                || !Prefix.isHeader(row.getKey())
+                                || Headers.decode(row.getValue()).isEmpty())
+                    .map(KeyValue::getKey)
+                    .findFirst());
   }
 
   private static void raise(Transaction transaction, long to, Context context, Runnable end) {

@@ -9,6 +9,7 @@ import io.signalbox.cli.transfer.Target;
 import io.signalbox.server.inspect.Inspector;
 import io.signalbox.server.inspect.Overview;
 import io.signalbox.server.limits.Growers;
+import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.store.StoreOperator;
 import io.signalbox.store.StoreStatus;
 import java.util.List;
@@ -41,6 +42,9 @@ public final class StatusCommand implements Callable<Integer> {
         }
         Overview servers = Questions.lend(cluster.configuration(), StatusCommand::showServers);
         boolean allServe = servers.tree().isPresent() && servers.serving() == servers.expected();
+        if (servers.tree().isPresent() && servers.serving() == 0) {
+          showStandby();
+        }
         yield !summary.isWhole() ? 3 : allServe ? 0 : 5;
       }
     };
@@ -60,6 +64,20 @@ public final class StatusCommand implements Callable<Integer> {
           sessions);
     }
     return servers;
+  }
+
+  private void showStandby() {
+    try (Target target = new Target(cluster.configuration())) {
+      target
+          .blocking()
+          .look(StandbyTable::state)
+          .filter(it -> it.phase() == StandbyTable.Phase.FOLLOWING)
+          .flatMap(it -> it.verdict().advice())
+          .ifPresent(
+              advice ->
+                  System.out.println(
+                      "This standby DOES NOT MATCH its primary: " + Table.cell(advice) + "."));
+    }
   }
 
   private void nameGrowers() {

@@ -90,6 +90,16 @@ class ArchiveAndUndoTest {
   }
 
   @Test
+  void anUndoInPlaceNeedsAChoiceEvenIfNoClientHasDeletedAnything() throws Exception {
+    cluster = LocalCluster.up(directory.resolve("cluster"), 1, 1);
+    startArchiver("Wrote a base");
+    Launcher.Result result = Launcher.finish(restore("--path=/", "--at", Instant.now()));
+
+    assertThat(result.output()).contains("nothing was changed");
+    assertThat(result.status()).isEqualTo(1);
+  }
+
+  @Test
   void itsPrivateFilesSayWhoHeldALockAndFillANewStore() throws Exception {
     cluster = LocalCluster.up(directory.resolve("lost"), 1, 1);
     startArchiver("Wrote a base");

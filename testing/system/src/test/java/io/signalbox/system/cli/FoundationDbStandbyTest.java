@@ -1,5 +1,8 @@
 package io.signalbox.system.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.system.Launcher;
 import io.signalbox.system.LocalCluster;
 import io.signalbox.system.NeedsFoundationDb;
 import java.nio.file.Path;
@@ -24,6 +27,25 @@ class FoundationDbStandbyTest {
       both.primary.kill("server-2");
       both.restartReaders();
       both.promoteAndCheck();
+    }
+  }
+
+  @Test
+  void aCommandWithAMisspeltPrefixDoesNotBlockThePromotion() throws Exception {
+    try (var both =
+        new Failovers(
+            directory, it -> LocalCluster.up(it, 1, 1), it -> LocalCluster.onFoundationDb(it, 1))) {
+      both.startStandby("Following from");
+      Launcher.run(
+          "inspect",
+          "cluster",
+          "--dir",
+          both.second.directory(),
+          "--set=foundationdb.prefix=singalbox");
+      both.primary.kill("server-1");
+      both.primary.kill("store-1");
+
+      assertThat(both.promote("--primary-is-down").orThrow()).contains("Promoted");
     }
   }
 }
