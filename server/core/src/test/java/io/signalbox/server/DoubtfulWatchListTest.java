@@ -27,7 +27,7 @@ class DoubtfulWatchListTest extends MovingWatcher {
 
   @BeforeEach
   void watchLikeGo() {
-    watcher.likeGo = true;
+    beginLike(Library.GO);
     watcher.must(get("/a", true));
   }
 

@@ -137,7 +137,9 @@ class LateWatchListTest extends MovingWatcher {
     watcher.pinging = false;
     watcher.must(get("/a", false));
 
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+    assertThat(watcher.events())
+        .as("it could be a stalled Go")
+        .containsExactly("DATA_CHANGED /a", "DATA_CHANGED /a");
   }
 
   @Test
@@ -195,7 +197,7 @@ class LateWatchListTest extends MovingWatcher {
   }
 
   @Test
-  void aClientThatAsksForAWholeTimeoutWithoutPingOrListHoldsNoWatch() {
+  void aClientThatAsksForAWholeTimeoutWithoutPingOrListIsAnsweredBehindTheEventsInDoubt() {
     watcher.likeGo = true;
     watcher.pinging = false;
     watcher.must(get("/a", true));
@@ -210,8 +212,9 @@ class LateWatchListTest extends MovingWatcher {
       watcher.send(get("/b", false));
     }
 
-    assertThat(watcher.hasReply(first)).isTrue();
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /a");
+    assertThat(watcher.transcript())
+        .containsSequence("DATA_CHANGED /a", "DATA_CHANGED /a", "reply " + first);
   }
 
   @Test

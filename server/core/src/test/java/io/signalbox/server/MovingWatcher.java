@@ -57,6 +57,21 @@ abstract class MovingWatcher {
     assertThat(watcher.connect(0)).isFalse();
   }
 
+  /** Gives the watcher a new session, whose first frames show the server which library it is. */
+  void beginLike(Library library) {
+    watcher.cut();
+    watcher.session = 0;
+    watcher.likeGo = true;
+    watcher.xids = library == Library.NODE ? -1 : 0;
+    assertThat(watcher.connect(1)).isTrue();
+    watcher.must(exists("/", false));
+  }
+
+  enum Library {
+    GO,
+    NODE
+  }
+
   void moveWith(Op list) {
     watcher.cut();
     assertThat(watcher.connect(2)).isTrue();

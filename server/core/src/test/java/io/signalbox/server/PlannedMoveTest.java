@@ -41,6 +41,27 @@ class PlannedMoveTest extends MovingWatcher {
     assertThat(watcher.events()).hasSize(301).doesNotHaveDuplicates().endsWith("DATA_CHANGED /a");
   }
 
+  /** It asks five times a second, and the changes never stop. */
+  @Test
+  void aDrainEndsWithAReplyIfItCanAndSoRepeatsNothing() {
+    watcher.must(addWatch("/a", true));
+    int changes = 0;
+    while (watcher.isConnected()) {
+      writer.send(set("/a", "v"));
+      if (++changes % 20 == 0) {
+        watcher.send(exists("/", false));
+      } else if (changes == 45) {
+        var _ = drain(1);
+      }
+      rig.runFor(ofMillis(10));
+    }
+    listenAt(2);
+
+    assertThat(watcher.frames.stream().filter(Client.Frame::isEvent).map(Client.Frame::zxid))
+        .hasSize(changes)
+        .doesNotHaveDuplicates();
+  }
+
   /** The first client stands for a proxy, which takes the event and closes both sides in order. */
   @ParameterizedTest
   @CsvSource({"0, false", "0, true", "10, false", "10, true"})

@@ -31,7 +31,6 @@ import org.apache.zookeeper.proto.WhoAmIResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What no stock client would try. */
 class SaslTest {
@@ -285,7 +284,6 @@ class SaslTest {
   }
 
   @Test
-  @ExpectedToFail("It hangs up between the steps, as it must if it stops before the last")
   void aStoppingServerLetsALoginEnd() throws SaslException {
     byte[] answer = samsAnswer("sam");
     rig.server(0).admin().drain(Duration.ZERO, _ -> {});

@@ -412,7 +412,7 @@ class WatchListTest extends MovingWatcher {
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "3000, true"})
   void goGetsJustItsOwnEventsAheadOfRequestsThatOvertakeThreePieces(int requests, boolean crashes) {
-    watcher.likeGo = true;
+    beginLike(Library.GO);
     watcher.outcomes(get("/a", true), get("/b", true), exists("/x", true), exists("/y", true));
     writer.must(create("/x", PERSISTENT));
     loseTheConnection(crashes);

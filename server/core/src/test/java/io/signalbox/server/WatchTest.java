@@ -390,8 +390,9 @@ class WatchTest {
 
     String session = "%016x\\x00".formatted(watcher.session);
     assertThat(rig.keys(key -> key.startsWith("l" + session)))
-        .as("only the note of how far the log is trimmed, and the event that nothing confirms")
-        .hasSize(2)
+        .as(
+            "only the note of how far the log is trimmed, the tally, and the event that nothing confirms")
+        .hasSize(3)
         .startsWith("l" + session + "a")
         .anyMatch(key -> key.startsWith("l" + session + "a\\xfe"));
     assertThat(rig.keys(key -> key.startsWith("o" + session + "f")))

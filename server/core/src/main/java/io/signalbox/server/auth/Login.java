@@ -54,6 +54,15 @@ public final class Login {
     return credentials;
   }
 
+  public boolean offersSasl() {
+    return !secrets.saslPasswords().isEmpty() || secrets.kerberos().isPresent();
+  }
+
+  /** Whether an exchange of SASL has begun, and has not succeeded. */
+  public boolean isUnderWay() {
+    return exchange != null;
+  }
+
   /**
    * Gives the reply in a later task of the loop. After a refusal the connection must be closed.
    * There is no reply if the server stays too busy to judge: then too it must hang up, since no
@@ -72,7 +81,7 @@ public final class Login {
       case Request.Auth auth ->
           loop.execute(() -> then.accept(Optional.of(accepts(auth) ? Reply.EMPTY : FAILED)));
       // This is how ZooKeeper says that it has no SASL, and clients decide what that means.
-      case Request.Sasl _ when secrets.saslPasswords().isEmpty() && secrets.kerberos().isEmpty() ->
+      case Request.Sasl _ when !offersSasl() ->
           loop.execute(() -> then.accept(Optional.of(replyWith(null))));
       case Request.Sasl(byte[] token) -> {
         exchange = exchange == null ? beginExchange(token) : exchange;

@@ -44,8 +44,9 @@ import java.nio.ByteBuffer;
  *                 a fd            what its last connection knew of its watches
  *                 a fe vs ordinal an entry, kept for a one-shot watch      UnconfirmedEvents
  *                 a ff a, b, c, d zxids: sent, forgotten, lost, shed
- *                 a ff e          the last event that surely arrived
+ *                 a ff e          (left by 0.4, and means nothing)
  *                 a ff f          where the newest of those sent begin
+ *                 a ff g          (its client matches replies by xid)
  * o     session   f kind path     since when it subscribes to that watch
  *                 e path          (an ephemeral that it owns)              Nodes
  * s     session   o               live?, epoch, timeout, feed, origin,     Sessions

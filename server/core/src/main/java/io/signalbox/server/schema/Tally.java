@@ -84,6 +84,12 @@ public record Tally(
         .allMatch(bit -> ((filter[bit / Byte.SIZE] >> (bit % Byte.SIZE)) & 1) == 1);
   }
 
+  /** Whether the connection had fired or removed it, be that known to the client or not. */
+  public boolean wasSpent(Watch watch) {
+    long fingerprint = WatchFilter.fingerprint(watch);
+    return !mayHold(watch) || earlier.gone.stream().anyMatch(it -> it.fingerprint == fingerprint);
+  }
+
   private static IntStream bitsOf(long fingerprint, byte[] filter) {
     return IntStream.range(0, PROBES)
         .map(probe -> Math.floorMod(Hashes.mix(fingerprint + probe), filter.length * Byte.SIZE));

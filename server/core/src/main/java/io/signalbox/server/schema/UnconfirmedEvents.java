@@ -37,8 +37,10 @@ public final class UnconfirmedEvents {
   /** Servers of 0.4 took a close to confirm events, and left this mark. It proves nothing. */
   private static final byte ARRIVED = 'e';
 
-  /** It begins with a zero, since servers of 0.3 take an unknown mark for a loss. */
+  /** These two begin with a zero, since older servers take an unknown mark for a loss. */
   private static final byte NEWEST = 'f';
+
+  private static final byte BY_XID = 'g';
 
   /** A tally has room for two counts that servers of 0.3 go by. This tells them of none. */
   private static final long NO_COUNTS = 0xffffffff_00000000L;
@@ -159,6 +161,16 @@ public final class UnconfirmedEvents {
     }
   }
 
+  /** The session's client has shown that it matches replies by their xids, and not by order. */
+  public void noteMatchesByXid(long session, TransactionBuilder into) {
+    mark(session, BY_XID, 0, into);
+  }
+
+  public RangeRead<Boolean> matchesByXid(long session) {
+    return new RangeRead<>(
+        Range.startingWith(Keyspace.log(session).append(MARK, BY_XID)), 1, rows -> !rows.isEmpty());
+  }
+
   public RangeRead<Marks> marks(long session) {
     return new RangeRead<>(
         Range.startingWith(Keyspace.log(session).append(MARK)), RangeRead.ALL, this::decode);
@@ -179,7 +191,7 @@ public final class UnconfirmedEvents {
         }
         case NEWEST -> newestAfter = value.getLong() == sentThrough ? value.getLong() : sentThrough;
         case SHED -> shedThrough = zxid;
-        case ARRIVED -> {}
+        case ARRIVED, BY_XID -> {}
         default -> mustHaveSeen = Math.max(mustHaveSeen, zxid);
       }
     }

@@ -62,6 +62,10 @@ final class Backlog {
     return chunks.isEmpty();
   }
 
+  boolean hasWatchList() {
+    return watchLists > 0;
+  }
+
   boolean isReading() {
     return pause == null;
   }

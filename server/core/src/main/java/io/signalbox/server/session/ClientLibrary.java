@@ -16,7 +16,19 @@ final class ClientLibrary {
   /** Only Java and C give their lists this xid. Those below it are numbers that have wrapped. */
   private static final int XID_OF_A_LIST = -8;
 
+  private static final int XID_OF_A_LOGIN = -4;
+
   private ClientLibrary() {}
+
+  /**
+   * Whether Node.js could not have sent the call. It gives logins their own xid, and numbers all
+   * else from zero in each session. Go numbers everything, from one.
+   */
+  static boolean rulesOutNode(Call call, boolean isFirstOfSession) {
+    return call.request() instanceof Request.Auth
+        ? call.xid() != XID_OF_A_LOGIN
+        : isFirstOfSession && call.xid() != 0;
+  }
 
   static boolean mayBeXidOfC(int xid) {
     return xid >= LEAST_XID_OF_C || xid <= XID_OF_A_LIST;

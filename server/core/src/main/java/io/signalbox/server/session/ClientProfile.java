@@ -39,7 +39,7 @@ final class ClientProfile {
 
   void recheckLogin(Secrets secrets) {
     if (login != null && !login.survives(secrets)) {
-      connection.retire();
+      connection.retireNow();
     }
   }
 

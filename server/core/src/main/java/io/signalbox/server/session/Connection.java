@@ -73,6 +73,8 @@ final class Connection extends Inbox implements Link.Receiver {
   private boolean hasShortHandshake;
   private boolean hasXidOfC;
   private boolean mayBeKazoo;
+  private boolean isSessionUnused;
+  private boolean isNotNode;
   private boolean retiring;
 
   /** Whether a close of its session has come, be it decoded, backlogged or dropped. */
@@ -87,6 +89,12 @@ final class Connection extends Inbox implements Link.Receiver {
 
   /** Null unless it is attaching. */
   private @Nullable EarlyWelcome earlyWelcome;
+
+  /** Null unless the client may list its watches behind other frames. */
+  private @Nullable IdlePings idlePings;
+
+  /** Null unless it has been told to {@link #retire}. */
+  private @Nullable Departure departure;
 
   private OptionalLong outputEndedNanos = OptionalLong.empty();
 
@@ -128,6 +136,8 @@ final class Connection extends Inbox implements Link.Receiver {
 
   private void greet(Handshake handshake) {
     hasShortHandshake = !handshake.hasReadOnlyByte();
+    idlePings = hasShortHandshake && handshake.sessionId() != 0 ? new IdlePings(this) : null;
+    isSessionUnused = handshake.sessionId() == 0;
     greeter.accept(this, handshake);
   }
 
@@ -149,11 +159,17 @@ final class Connection extends Inbox implements Link.Receiver {
       }
       if (retiring) {
         // It is dropped, but still renews the lease that the answers ahead of it need.
+        if (OpCode.isWatchList(opCode)) {
+          noteWatchListDropped();
+        }
       } else if (length < Call.HEADER_BYTES) {
         close();
       } else {
         addCall(bytes, offset, length, heardNanos());
       }
+    }
+    if (idlePings != null) {
+      idlePings.noteFrame(opCode == OpCode.PING, length);
     }
     recount();
     // Calls that came together are served together, so the session hears of them after the last.
@@ -168,6 +184,8 @@ final class Connection extends Inbox implements Link.Receiver {
     isLoggingIn = call.request() instanceof Request.Sasl;
     hasXidOfC |= ClientLibrary.mayBeXidOfC(call.xid());
     mayBeKazoo |= ClientLibrary.mayBeKazoosLogin(call);
+    isNotNode |= ClientLibrary.rulesOutNode(call, isSessionUnused);
+    isSessionUnused &= call.request() instanceof Request.Auth;
     if (throttle instanceof Restraint restraint) {
       restraint.noteDecoded(call);
     }
@@ -295,7 +313,7 @@ final class Connection extends Inbox implements Link.Receiver {
   }
 
   boolean takesCalls() {
-    return isServing() && !retiring;
+    return isServing() && !retiring && departure == null;
   }
 
   /** Whether no frame is held, and the client is keeping up. */
@@ -314,6 +332,11 @@ final class Connection extends Inbox implements Link.Receiver {
   /** That one pings on a ticker, and the others only when they are idle. */
   boolean mayBeGo() {
     return hasShortHandshake;
+  }
+
+  /** Of the clients that list their watches late, only that one bears a reply out of turn. */
+  boolean isGoIfItListsLate() {
+    return hasShortHandshake && isNotNode;
   }
 
   Liveness liveness() {
@@ -384,6 +407,11 @@ final class Connection extends Inbox implements Link.Receiver {
     return hasPinged ? OptionalLong.of(pingedNanos) : OptionalLong.empty();
   }
 
+  /** See {@link IdlePings}. */
+  int idlePings() {
+    return idlePings == null ? 0 : idlePings.inARow();
+  }
+
   /** Whether the client may be waiting for a reply, or for the answer to its handshake. */
   boolean owesAnswer() {
     return isServing() && (awaitsClientsClose || hasCalls() || hasHeldReply() || sentFrames() == 0);
@@ -413,7 +441,8 @@ final class Connection extends Inbox implements Link.Receiver {
   /** Sends an event, if the client may read its node, and tells whether it may. */
   boolean tell(Change change) {
     boolean isVisible = registry.isVisible(change, credentials);
-    if (isVisible) {
+    // No reply would follow it here, so the next server would send it again.
+    if (isVisible && !(retiring && callCount() == 0)) {
       // C of ZooKeeper 3.4 takes an event's zxid for its last, and would lose the other events of
       // that zxid at a reconnect. It is told none, as every client is by ZooKeeper 3.8.
       addEvent(change, hasShortHandshake && hasXidOfC ? -1 : change.zxid(), nowNanos());
@@ -437,6 +466,10 @@ final class Connection extends Inbox implements Link.Receiver {
   /** Sends what the lease now allows, and lets the session go on. */
   void flush() {
     if (state != State.SERVING) {
+      return;
+    }
+    if (departure != null && !retiring && departure.isDue(session().watcher())) {
+      retireNow();
       return;
     }
     boolean hasEnded = hasHeldFrames() && sendHeld(nowNanos());
@@ -474,20 +507,38 @@ final class Connection extends Inbox implements Link.Receiver {
     }
   }
 
-  /**
-   * Takes no more calls, answers those that it has decoded, and closes. So a request that loses its
-   * connection this way has had no effect.
-   */
+  /** Sends the client on to another server, as soon as its {@link Departure} is due. */
   void retire() {
-    retiring = true;
-    dropBacklog();
     // An answer to its handshake would start kazoo's SASL, in which a hang-up stops it for good.
     if (state == State.NEW
         || (state == State.ATTACHING && !earlyWelcome().wasSent() && !hasAskedToClose)) {
       close();
     }
-    limitLastCalls();
+    departure = departure == null ? new Departure(this) : departure;
     flush();
+  }
+
+  /**
+   * Takes no more calls, answers those that it has decoded, and closes. So a request that loses its
+   * connection this way has had no effect.
+   */
+  void retireNow() {
+    retiring = true;
+    if (hasBackloggedWatchList()) {
+      noteWatchListDropped();
+    }
+    dropBacklog();
+    limitLastCalls();
+    retire();
+  }
+
+  /**
+   * Any further reply could pass an event of that list, and its zxid would then hide the change.
+   */
+  private void noteWatchListDropped() {
+    if (!awaitsClientsClose) {
+      close();
+    }
   }
 
   /** Stops listening and renewing, and waits for {@link #answerClose}. */

@@ -182,6 +182,10 @@ abstract class Inbox extends Outbox {
     return backlog == null ? 0 : backlog.frames();
   }
 
+  final boolean hasBackloggedWatchList() {
+    return backlog != null && backlog.hasWatchList();
+  }
+
   /** See {@link Backlog#loginsAndWatchList}. */
   final List<Call> backloggedLoginsAndWatchList(int skipped) {
     return backlog == null ? List.of() : backlog.loginsAndWatchList(skipped);

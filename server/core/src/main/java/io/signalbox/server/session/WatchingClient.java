@@ -118,6 +118,11 @@ record WatchingClient(Session session, Connection connection, Lease lease) imple
   }
 
   @Override
+  public int idlePings() {
+    return connection.idlePings();
+  }
+
+  @Override
   public boolean hasCalls() {
     return connection.hasCalls();
   }
@@ -130,6 +135,11 @@ record WatchingClient(Session session, Connection connection, Lease lease) imple
   @Override
   public void answer(long zxid, Reply reply) {
     connection.answer(zxid, reply);
+  }
+
+  @Override
+  public boolean matchesRepliesByXid() {
+    return connection.isGoIfItListsLate();
   }
 
   @Override

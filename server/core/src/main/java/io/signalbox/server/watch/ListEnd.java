@@ -20,16 +20,18 @@ import org.jspecify.annotations.Nullable;
  * then a change to a watch that has not been listed holds up all later events and replies. It
  * exists only while there is such a watch.
  *
- * <p>No stock client cuts its list before a piece has 128 kB, so a piece that had room for another
- * path is the last, unless the watches that are left could fill one of Java's. Java and C send
- * every piece ahead of anything else, and kazoo sends none, so any other request or a ping ends
- * their lists too.
+ * <p>Only the client's frames rule a watch out. If they do not come in time, its watches are
+ * {@linkplain SessionWatches#presumeHeld presumed held}, which at worst repeats an event.
+ *
+ * <p>Java and C send every piece ahead of anything else, and kazoo sends none, so any other request
+ * or a ping ends their lists. No stock client cuts its list before a piece has 128 kB, so a piece
+ * that had room for another path is its last, unless what is left could fill one of Java's.
  *
  * <p>Go and Node.js, known by their shorter handshake, may send requests before their list, and
  * none if they hold no watch. A request that is held up waits until the last piece can be seen
  * behind it, or until pings or the {@link TallyKeeper tally} show that there is none. Go sends a
  * further piece only when the last has been answered, so such a piece is answered ahead of its
- * turn. Node.js would hang up at that, but it never cuts its list
+ * turn, but only if the client is known not to be Node.js, which would lose a call at that
  * (journal/where-a-list-of-watches-ends.md).
  *
  * <p>If Go's connection breaks between two pieces, it goes on with that list on its next one,
@@ -51,6 +53,12 @@ final class ListEnd {
 
   /** By then Go has had the answer to its last piece, or has hung up for silence. */
   private static final int PINGS_WITHOUT_A_FURTHER_PIECE = 3;
+
+  /** The answer to a piece may be on its way for any time if it is behind more than this. */
+  private static final int MAX_BYTES_AT_ONCE = 8192;
+
+  /** After more, the lease of a client that does not ping would let no event leave. */
+  private static final Duration LATE_PING = Duration.ofMillis(250);
 
   /** For so many timeouts a client may send nothing but pieces that name none of the watches. */
   private static final int MAX_TIMEOUTS_OF_LISTING = 4;
@@ -83,6 +91,7 @@ final class ListEnd {
   private final int pieceBytes;
   private final long lastZxidSeen;
   private final long previousEpoch;
+  private final long firstPingByNanos;
   private boolean mayListLate;
   private Rest rest = Rest.UNKNOWN;
 
@@ -124,6 +133,7 @@ final class ListEnd {
     this.pieceBytes = watcher.context.settings().tuning().listPieceBytes();
     this.lastZxidSeen = handshake.lastZxidSeen();
     this.previousEpoch = watcher.identity.previousEpoch();
+    this.firstPingByNanos = loop.nowNanos() + timeoutNanos / 3 + LATE_PING.toNanos();
     // A client that has never had a reply holds no watch.
     this.mayListLate = !handshake.hasReadOnlyByte() && handshake.lastZxidSeen() > 0;
     if (mayListLate) {
@@ -141,6 +151,9 @@ final class ListEnd {
   void noteTurn(Call piece, List<Listed> listed) {
     if (seenAhead == 0) {
       note(piece, listed);
+      if (watches.awaitsListThrough(Long.MAX_VALUE, LocalSubscription::isUnnamed)) {
+        tallies.read(client::wake);
+      }
     } else {
       seenAhead--;
       awaitingAnswer.removeIf(it -> it.xid() == piece.xid());
@@ -149,10 +162,24 @@ final class ListEnd {
 
   /** Its watches have been armed. */
   void noteExamined() {
-    if (rest == Rest.NONE && seenAhead == 0 && client.waitingPieces(1).isEmpty()) {
+    if (rest == Rest.NONE
+        && seenAhead == 0
+        && client.waitingPieces(1).isEmpty()
+        && !mayHaveCutShort()) {
       end();
     }
     restartWaiting();
+  }
+
+  /**
+   * Whether a client that lists first may have cut its list short of an event. Its next frame will
+   * tell. A change waits for that on one connection only, since none may last until a ping.
+   */
+  private boolean mayHaveCutShort() {
+    return !mayListLate
+        && !watches.awaitsListThrough(previousEpoch)
+        && watches.awaitsListThrough(
+            Long.MAX_VALUE, it -> it.stored && !tallies.wasSpent(it.watch));
   }
 
   /** A login does not end a list. */
@@ -173,25 +200,26 @@ final class ListEnd {
             || next.request() instanceof Request.Proof)) {
       return idleTurns > MAX_IDLE_TURNS
           && client.processedNanos() >= MAX_TIMEOUTS_OF_LISTING * timeoutNanos
-          && end();
+          && presumeHeld();
     }
     if (!mayListLate) {
-      return (next != null || client.pingedNanos().isPresent()) && end();
+      boolean hasMovedOn = next != null || client.pingedNanos().isPresent();
+      return (hasMovedOn || (rest == Rest.NONE && !mayHaveCutShort())) && end();
     }
     if (tallies.ruleOutSpent()) {
       // Spent watches may have been the only evidence of an old list.
       rest = doubted != null && !mayBeOfAnOldList(doubted) ? Rest.NONE : rest;
       return true;
     }
-    boolean isOverdue = isOverdue(next, isHeldUp);
-    if (!isHeldUp && !isOverdue && rest != Rest.NONE) {
+    boolean hasShownEnd = hasShownEnd();
+    boolean isOverdue = watches.hasUnlisted() && isOverdue(next, isHeldUp);
+    if (!isHeldUp && !hasShownEnd && !isOverdue && rest != Rest.NONE) {
       return false;
     }
     List<Call> pieces = client.waitingPieces(seenAhead);
     for (Call piece : pieces) {
       seenAhead++;
       note(piece, Listed.in((Request.SetWatches) piece.request(), watches));
-      // Only a client that does all that Go does is taken to match replies by their xids.
       if (mayListLate && rest == Rest.LIKELY) {
         awaitingAnswer.add(piece);
       }
@@ -205,7 +233,10 @@ final class ListEnd {
     if (seenAhead > 0 && rest == Rest.POSSIBLE) {
       return end();
     }
-    return answerAhead() || !pieces.isEmpty() || (isOverdue && endWithoutAPiece());
+    return answerAhead()
+        || !pieces.isEmpty()
+        || (hasShownEnd && endWithoutAPiece())
+        || (isOverdue && presumeHeld());
   }
 
   private void note(Call piece, List<Listed> listed) {
@@ -292,6 +323,8 @@ final class ListEnd {
   private boolean answerAhead() {
     if (awaitingAnswer.isEmpty()) {
       return false;
+    } else if (!tallies.mayAnswerAhead()) {
+      return tallies.hasRead() && presumeHeld();
     }
     awaitingAnswer.forEach(piece -> client.answerAhead(piece, watches.knownZxid()));
     awaitingAnswer.clear();
@@ -305,22 +338,29 @@ final class ListEnd {
     askedNanos = OptionalLong.empty();
   }
 
-  /**
-   * Whether the client has shown that no piece is to come. Node.js pings only when it is idle, so a
-   * busy one shows it by asking on for a whole timeout. Go would have pinged or hung up by then. A
-   * silence shows nothing, since the client or its link may have stalled.
-   */
-  private boolean isOverdue(@Nullable Call next, boolean isHeldUp) {
+  /** Whether its pings show that no piece is to come. A silence shows nothing. */
+  private boolean hasShownEnd() {
     if (!client.pingedNanos().equals(countedPingNanos)) {
       countedPingNanos = client.pingedNanos();
       pings++;
     }
+    return client.idlePings() >= PINGS_WITHOUT_A_LIST
+        && (isListing()
+            ? pings >= PINGS_WITHOUT_A_FURTHER_PIECE && client.sentBytes() <= MAX_BYTES_AT_ONCE
+            : pings >= PINGS_WITHOUT_A_LIST);
+  }
+
+  private boolean isListing() {
+    return rest == Rest.LIKELY || rest == Rest.ANOTHER_LIST;
+  }
+
+  /** Whether the client has waited long enough. A busy Node.js client never pings. */
+  private boolean isOverdue(@Nullable Call next, boolean isHeldUp) {
     if (next != null && askedNanos.isEmpty()) {
       askedNanos = OptionalLong.of(client.processedNanos());
     }
     long askingNanos = client.processedNanos() - askedNanos.orElse(client.processedNanos());
-    boolean isListing = rest == Rest.LIKELY || rest == Rest.ANOTHER_LIST;
-    return pings >= (isListing ? PINGS_WITHOUT_A_FURTHER_PIECE : PINGS_WITHOUT_A_LIST)
+    return pings > PINGS_WITHOUT_A_FURTHER_PIECE
         || askingNanos > timeoutNanos
         || (next != null && isHeldUp && isOldCWithoutAList(next));
   }
@@ -336,7 +376,7 @@ final class ListEnd {
       return false;
     }
     if (patience == null) {
-      long nanos = Math.min(timeoutNanos / 2, timeoutNanos / 3 + Duration.ofSeconds(1).toNanos());
+      long nanos = Math.max(0, firstPingByNanos - loop.nowNanos());
       patience =
           loop.schedule(
               Duration.ofNanos(nanos),
@@ -359,6 +399,12 @@ final class ListEnd {
           local.isUnnamed() && local.watch.isPersistent() ? Long.MAX_VALUE : local.goneAt;
     }
     return end();
+  }
+
+  private boolean presumeHeld() {
+    boolean isNews = watches.hasUnlisted();
+    watches.presumeHeld();
+    return isNews;
   }
 
   private boolean end() {

@@ -20,6 +20,8 @@ final class LocalSubscription {
     ARMED,
     /** Left from an earlier connection, and the client may yet say that it holds it. */
     UNLISTED,
+    /** The same, but nothing waits for that any longer, so it fires as if it were held. */
+    PRESUMED,
     /** Named in a list that waits behind other calls. */
     FORESEEN
   }
@@ -102,17 +104,21 @@ final class LocalSubscription {
     return loggedFrom <= zxid && isRestoredSince(zxid);
   }
 
+  boolean isInDoubt() {
+    return is(State.UNLISTED) || is(State.PRESUMED);
+  }
+
   boolean awaitsList() {
-    return is(State.UNLISTED) || is(State.FORESEEN);
+    return isInDoubt() || is(State.FORESEEN);
   }
 
   /** Whether only a piece that has not been seen could name it. */
   boolean isUnnamed() {
-    return is(State.UNLISTED) && !isInWaitingList;
+    return isInDoubt() && !isInWaitingList;
   }
 
   boolean isHeld() {
-    return is(State.ARMED) || is(State.FORESEEN);
+    return is(State.ARMED) || is(State.FORESEEN) || is(State.PRESUMED);
   }
 
   boolean mayBeHeldAt(long answeredZxid) {

@@ -20,20 +20,13 @@ final class PartingNote implements UnitOfWork {
   private final Watch anchor;
   private final long minVersion;
   private final Consumer<TransactionBuilder> note;
-  private final Runnable committed;
   private int attempts;
 
-  PartingNote(
-      long session,
-      Watch anchor,
-      long minVersion,
-      Consumer<TransactionBuilder> note,
-      Runnable committed) {
+  PartingNote(long session, Watch anchor, long minVersion, Consumer<TransactionBuilder> note) {
     this.session = session;
     this.anchor = anchor;
     this.minVersion = minVersion;
     this.note = note;
-    this.committed = committed;
   }
 
   @Override
@@ -65,7 +58,5 @@ final class PartingNote implements UnitOfWork {
   }
 
   @Override
-  public void done(long version) {
-    committed.run();
-  }
+  public void done(long version) {}
 }

@@ -211,7 +211,7 @@ final class Restoration {
 
   /** A ping does not end the list while a frame from before it has yet to be decoded. */
   private boolean decideOnList(boolean isHeldUp) {
-    if (listEnd == null || !watches.hasUnlisted()) {
+    if (listEnd == null || !watches.hasDoubtful()) {
       close();
       return true;
     }

@@ -155,6 +155,10 @@ final class Retention {
     }
   }
 
+  long lastEventZxid() {
+    return lastEventZxid;
+  }
+
   /** The newest events are those after this zxid. */
   long newestAfter() {
     return olderZxid;

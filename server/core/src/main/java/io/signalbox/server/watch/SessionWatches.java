@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,7 @@ final class SessionWatches implements HeldWatches {
   private boolean hasHadPersistent;
   private long pathChars;
   private int unlistedCount;
+  private int presumedCount;
   private int heldCount;
   private long firedCount;
   private long progress;
@@ -108,6 +110,7 @@ final class SessionWatches implements HeldWatches {
 
   private void setState(LocalSubscription local, State state) {
     unlistedCount += (state == State.UNLISTED ? 1 : 0) - (local.is(State.UNLISTED) ? 1 : 0);
+    presumedCount += (state == State.PRESUMED ? 1 : 0) - (local.is(State.PRESUMED) ? 1 : 0);
     heldCount += (local.is(State.IDLE) ? 1 : 0) - (state == State.IDLE ? 1 : 0);
     local.become(state);
   }
@@ -118,6 +121,7 @@ final class SessionWatches implements HeldWatches {
     byWatch.clear();
     heldCount = 0;
     unlistedCount = 0;
+    presumedCount = 0;
     if (hasUndelivered()) {
       giveBackQueue();
     }
@@ -315,26 +319,48 @@ final class SessionWatches implements HeldWatches {
     return unlistedCount > 0;
   }
 
+  /** Whether it may yet list any watch of an earlier connection. */
+  boolean hasDoubtful() {
+    return unlistedCount + presumedCount > 0;
+  }
+
   /** Whether an event through the zxid may be owed to a watch that has not been listed. */
   boolean awaitsListThrough(long zxid) {
+    return awaitsListThrough(zxid, _ -> true);
+  }
+
+  /** The same, for only some watches. */
+  boolean awaitsListThrough(long zxid, Predicate<LocalSubscription> counts) {
     return hasUnlisted()
         && hasUndelivered()
         && changes().stream()
             .filter(change -> change.zxid() <= zxid)
             .flatMap(change -> concernedBy(change).stream())
-            .anyMatch(local -> local.is(State.UNLISTED));
+            .anyMatch(local -> local.is(State.UNLISTED) && counts.test(local));
   }
 
   /**
-   * Stops waiting for the client's list. The watches of the waiting pieces fire only from now on,
-   * so that a login between two pieces counts for both.
+   * The client's list is over. The watches of the waiting pieces fire only from now on, so that a
+   * login between two pieces counts for both.
    */
   void endList() {
     for (LocalSubscription local : all()) {
       if (local.isUnnamed()) {
         ruleOut(local);
-      } else if (local.is(State.UNLISTED)) {
+      } else if (local.isInDoubt()) {
         setState(local, State.FORESEEN);
+      }
+    }
+  }
+
+  /**
+   * Stops waiting for a list that may yet come. Every watch that it could name fires from now on,
+   * so a spent one gets an event too many, and no reply passes one that is owed.
+   */
+  void presumeHeld() {
+    for (LocalSubscription local : all()) {
+      if (local.is(State.UNLISTED)) {
+        setState(local, State.PRESUMED);
       }
     }
   }

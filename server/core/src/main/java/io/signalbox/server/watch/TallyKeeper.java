@@ -10,13 +10,17 @@ import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the {@link Tally} of the session's last connection, and leaves one for its next. Only a
- * client that may list its watches late needs any, and only if it has spent one. It is left when
- * the connection ends, and, since a server that crashes cannot do that, when the client falls idle.
+ * client that has spent a watch needs any. It is left when the connection ends, and, since a server
+ * that crashes cannot do that, when the client falls idle.
+ *
+ * <p>It likewise hands on that the client bears a reply out of turn, which mostly only a session's
+ * first connection can see.
  */
 final class TallyKeeper {
   /** A client that is going to set a watch again has done so by then. */
@@ -27,13 +31,14 @@ final class TallyKeeper {
 
   private static final Duration LAST_PAUSE = Duration.ofSeconds(5);
 
+  private record Left(Optional<Tally> tally, boolean matchesByXid) {}
+
   private final StoreContext context;
   private final WatchClient client;
   private final Fence connection;
   private final long previousEpoch;
   private final long lastZxidSeen;
   private final SessionWatches watches;
-  private final boolean mayListLate;
 
   /** So an idle client's tallies cost no more than its heartbeats. */
   private final long minIntervalNanos;
@@ -46,8 +51,16 @@ final class TallyKeeper {
   private long attachedZxid = Long.MAX_VALUE;
   private boolean isClosed;
 
-  /** One that has been read, and has yet to be acted on. */
   private @Nullable Tally inherited;
+
+  /** Whether it has been read since spent watches were last ruled out. */
+  private boolean isNews;
+
+  private boolean hasBegunToRead;
+  private boolean hasRead;
+
+  /** Whether the store says, or is being told, that the client matches replies by their xids. */
+  private boolean isMarkedByXid;
 
   private Loop.Timer nextReading = () -> {};
 
@@ -58,26 +71,33 @@ final class TallyKeeper {
     this.previousEpoch = watcher.identity.previousEpoch();
     this.lastZxidSeen = watcher.identity.handshake().lastZxidSeen();
     this.watches = watcher.watches;
-    this.mayListLate = !watcher.identity.handshake().hasReadOnlyByte();
     this.minIntervalNanos = watcher.identity.timeoutNanos() / 3;
     this.nextAllowedNanos = context.loop().nowNanos();
   }
 
   /** Looks for what an earlier connection has left, and runs the task after each look. */
   void read(Runnable wake) {
-    read(FIRST_PAUSE, wake);
+    if (!hasBegunToRead) {
+      hasBegunToRead = true;
+      read(FIRST_PAUSE, wake);
+    }
   }
 
   private void read(Duration pause, Runnable wake) {
     var row = context.tables().unconfirmed().tally(connection.session());
+    var byXid = context.tables().unconfirmed().matchesByXid(connection.session());
     context
         .readRunner()
         .forHandshakes()
         .read(
             ReadRunner.FRESH,
             () -> !isClosed,
-            view -> view.get(row),
-            found -> {
+            view -> new Left(view.get(row), view.get(byXid)),
+            left -> {
+              hasRead = true;
+              isNews = true;
+              isMarkedByXid |= left.matchesByXid;
+              Optional<Tally> found = left.tally;
               inherited =
                   found
                       .filter(it -> it.epoch() <= previousEpoch)
@@ -98,11 +118,41 @@ final class TallyKeeper {
     }
   }
 
+  /** Whether its first look has ended. */
+  boolean hasRead() {
+    return hasRead;
+  }
+
+  boolean mayAnswerAhead() {
+    return isMarkedByXid || client.matchesRepliesByXid();
+  }
+
+  /** The session's subscription to a watch has been committed. */
+  void noteSubscribed(Watch watch) {
+    if (!isMarkedByXid && client.matchesRepliesByXid()) {
+      isMarkedByXid = true;
+      leave(
+          watch,
+          into -> context.tables().unconfirmed().noteMatchesByXid(connection.session(), into));
+    }
+  }
+
+  private void leave(Watch anchor, Consumer<TransactionBuilder> note) {
+    context
+        .transactionRunner()
+        .submit(new PartingNote(connection.session(), anchor, client.cursor(), note));
+  }
+
   /** Stops waiting for the watches that a new tally shows to be spent. Tells if there were any. */
   boolean ruleOutSpent() {
-    Tally tally = inherited;
-    inherited = null;
-    return tally != null && watches.ruleOutSpent(tally);
+    boolean wasNews = isNews;
+    isNews = false;
+    return wasNews && inherited != null && watches.ruleOutSpent(inherited);
+  }
+
+  /** Whether it is known why a whole list might lack the watch. */
+  boolean wasSpent(Watch watch) {
+    return inherited != null && inherited.wasSpent(watch);
   }
 
   /** No earlier connection has sent a reply with this zxid or a later one. */
@@ -112,9 +162,6 @@ final class TallyKeeper {
 
   /** Leaves one if the client has fallen idle. Tells in how many nanoseconds to look again. */
   long visit() {
-    if (!mayListLate) {
-      return Long.MAX_VALUE;
-    }
     long progress = watches.progress();
     if (progress == seenProgress
         && progress != talliedProgress
@@ -139,8 +186,7 @@ final class TallyKeeper {
 
   /** Until its first reply, this connection knows no more than the store's tally says. */
   private boolean isOfUse() {
-    return mayListLate
-        && watches.all().size() > watches.count()
+    return watches.all().size() > watches.count()
         && (!watches.hasUnlisted() || watches.knownZxid() != lastZxidSeen);
   }
 
@@ -155,7 +201,8 @@ final class TallyKeeper {
     for (LocalSubscription local : watches.all()) {
       if (local.mayBeHeldAt(answered)) {
         mayBeHeld.add(local.watch);
-      } else if (local.goneAt > lastZxidSeen) {
+      }
+      if (local.is(LocalSubscription.State.IDLE) && local.goneAt > lastZxidSeen) {
         gone.add(new Tally.Gone(local.watch, local.goneAt));
       }
       anchor = local.stored && (anchor == null || local.isHeld()) ? local.watch : anchor;
@@ -164,12 +211,9 @@ final class TallyKeeper {
       var earlier = Tally.Earlier.of(lastZxidSeen, attachedZxid, gone);
       byte[] filter = Tally.filterOf(mayBeHeld, earlier.gone().size());
       Tally tally = new Tally(connection.epoch(), isFinal, answered, filter, earlier);
-      long session = connection.session();
-      Consumer<TransactionBuilder> note =
-          into -> context.tables().unconfirmed().noteTally(session, tally, into);
-      context
-          .transactionRunner()
-          .submit(new PartingNote(session, anchor, client.cursor(), note, () -> {}));
+      leave(
+          anchor,
+          into -> context.tables().unconfirmed().noteTally(connection.session(), tally, into));
     }
   }
 }

@@ -70,6 +70,9 @@ public interface WatchClient {
   /** When its last ping came. */
   OptionalLong pingedNanos();
 
+  /** How many of its last pings show that it had nothing else to send, if it may list late. */
+  int idlePings();
+
   /** Whether any call is unanswered, even one that has yet to be decoded. */
   boolean hasCalls();
 
@@ -84,6 +87,9 @@ public interface WatchClient {
    * logins that it sent ahead of them take effect.
    */
   List<Call> waitingPieces(int skipped);
+
+  /** Whether its frames on this connection show that it can bear {@link #answerAhead}. */
+  boolean matchesRepliesByXid();
 
   /** Answers a waiting piece, after any older one that is, and not again in its turn. */
   void answerAhead(Call piece, long zxid);

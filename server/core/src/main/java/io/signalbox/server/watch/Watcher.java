@@ -234,6 +234,16 @@ public final class Watcher {
     return true;
   }
 
+  /** Whether the client may yet list a watch of an earlier connection, and events wait for that. */
+  public boolean awaitsList() {
+    return identity.lastZxidSeen() > 0 && (isRestoring() || watches.hasUnlisted());
+  }
+
+  /** Whether a reply would keep its next connection from repeating a persistent watch's events. */
+  public boolean hasEventsAfterLastReply() {
+    return garbage.retention.lastEventZxid() > watches.knownZxid();
+  }
+
   /** Queues the events through a zxid that the cursor has reached. */
   public void deliver(long throughZxid) {
     watches.deliver(throughZxid);
@@ -294,6 +304,11 @@ public final class Watcher {
    * zxid are delivered. Returns the reply to queue.
    */
   public Reply answer(Request request, long zxid, Reply reply) {
+    if (client.matchesRepliesByXid()) {
+      Watch.askedFor(request)
+          .filter(it -> watches.find(it) != null)
+          .ifPresent(tallies::noteSubscribed);
+    }
     return watches.answer(request, zxid, reply);
   }
 

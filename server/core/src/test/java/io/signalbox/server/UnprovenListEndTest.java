@@ -1,0 +1,213 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.AclTest.ANN_ALL;
+import static io.signalbox.server.AclTest.AS_ANN;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.set;
+import static io.signalbox.server.Client.setAcl;
+import static io.signalbox.server.Client.times;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.fakes.ModelStore;
+import io.signalbox.wireclient.Op;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Whatever a server guesses of a list of watches that has yet to come, no reply passes an event.
+ */
+class UnprovenListEndTest extends MovingWatcher {
+  /** With many requests, the list waits in the connection's backlog. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3000})
+  void aDrainWaitsForTheLoginAndTheListBehindARequest(int requests) {
+    beginLike(Library.NODE);
+    writer.must(setAcl("/a", ANN_ALL));
+    watcher.must(exists("/", false), AS_ANN);
+    Op list = missAChange();
+    int read = watcher.send(exists("/", false));
+    Stream.of(times(requests - 1, _ -> exists("/", false))).forEach(watcher::send);
+    rig.runFor(ofMillis(100));
+
+    CompletableFuture<Boolean> clean = new CompletableFuture<>();
+    rig.server(2).admin().drain(ofSeconds(8), clean::complete);
+    rig.runFor(ofMillis(1500));
+    watcher.must(AS_ANN, list);
+    rig.await(clean::isDone);
+
+    assertEventPrecedes(read);
+    assertThat(clean).isCompletedWithValue(true);
+  }
+
+  /** As after an import, the server has no subscription that would make it wait for the list. */
+  @Test
+  void aConnectionThatHasDroppedAListAnswersNothingMore() {
+    beginLike(Library.NODE);
+    watcher.must(get("/a", false));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+    watcher.connect(2);
+    Op list = watcher.setWatches(List.of("/a"), NONE, NONE);
+    ModelStore.Hold slow = rig.store.holdNext(Rig.touching("/b"));
+    watcher.send(set("/b", "v"));
+    rig.await(slow::hasCaught);
+
+    rig.server(2).admin().drain(ofSeconds(3), _ -> {});
+    rig.runFor(ofMillis(100));
+    watcher.send(list);
+    rig.runFor(ofMillis(100));
+    slow.release();
+    rig.await(() -> !watcher.isConnected());
+    watcher.connect(0);
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 25})
+  void pingsThatOvertakeGosWritesDoNotShowThatNoListIsBehindThem(int seconds) {
+    beginLike(Library.GO);
+    watcher.pinging = false;
+    Op list = missAChange();
+    int read = watcher.send(get("/a", false));
+    for (int second = 0; second < seconds; second += 4) {
+      upload(4);
+      watcher.send(set("/b", "v".repeat(20_000)));
+      watcher.ping();
+    }
+    upload(1);
+    watcher.must(list);
+
+    assertEventPrecedes(read);
+  }
+
+  @Test
+  void norDoesAWholeTimeoutOfRequests() {
+    beginLike(Library.NODE);
+    watcher.pinging = false;
+    Op list = missAChange();
+    int read = watcher.send(get("/a", false));
+    upload(13);
+    watcher.must(list);
+
+    assertEventPrecedes(read);
+  }
+
+  @Test
+  void norDoThePingsThatNodeHadQueuedForItsLastConnection() {
+    beginLike(Library.NODE);
+    watcher.pinging = false;
+    Op list = missAChange();
+    int read = watcher.send(get("/a", false));
+    for (int ping = 0; ping < 3; ping++) {
+      watcher.ping();
+      rig.runFor(ofMillis(300));
+    }
+    watcher.must(list);
+
+    assertEventPrecedes(read);
+  }
+
+  @Test
+  void norDoesAStallBehindAnXidLikeThoseOfC() {
+    beginLike(Library.GO);
+    watcher.xids = 1_800_000_000;
+    watcher.pinging = false;
+    Op list = missAChange();
+    int read = watcher.send(get("/a", false));
+    rig.runFor(ofSeconds(5));
+    watcher.must(list);
+
+    assertEventPrecedes(read);
+  }
+
+  /** Each of its pings comes on time, with nothing ahead of it. */
+  @Test
+  void busyGoWithoutAWatchGetsNoEventAgainIfItsLinkKeepsUp() {
+    beginLike(Library.GO);
+    comeBackWithASpentWatch();
+    upload(12);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void aWatchIsNoLongerPresumedOnceItsClientHasBeenIdle() {
+    beginLike(Library.NODE);
+    watcher.pinging = false;
+    watcher.must(get("/a", true), set("/a", "v"));
+    rig.server(1).kill();
+    watcher.cut();
+    watcher.connect(2);
+    upload(13);
+    watcher.pinging = true;
+    rig.runFor(ofSeconds(11));
+
+    watcher.must(set("/a", "w"));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void nodeIsNotAnsweredOutOfTurnThoughItsListEndsJustWhereGoWouldCutIt() {
+    beginLike(Library.NODE);
+    watcher.must(get("/b", true));
+    comeBackWithASpentWatch();
+    watcher.frames.clear();
+
+    int read = watcher.send(get("/a", false));
+    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
+
+    assertThat(watcher.transcript())
+        .containsExactly("DATA_CHANGED /a", "reply " + read, "reply " + (read + 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400, 3000})
+  void aClientThatListsFirstMayCutItsListShort(int pauseMillis) {
+    watcher.must(get("/b", true));
+    Op secondPiece = missAChange();
+    writer.must(set("/b", "v"));
+
+    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    rig.runFor(ofMillis(pauseMillis));
+    watcher.must(secondPiece);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
+  }
+
+  private void comeBackWithASpentWatch() {
+    watcher.must(get("/a", true));
+    writer.must(set("/a", "v"));
+    loseTheConnection(false);
+    watcher.connect(2);
+  }
+
+  private Op missAChange() {
+    watcher.must(get("/a", true));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+    watcher.connect(2);
+    return watcher.setWatches(List.of("/a"), NONE, NONE);
+  }
+
+  private void upload(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      watcher.send(set("/b", "v".repeat(20_000)));
+      rig.runFor(ofSeconds(1));
+    }
+  }
+
+  private void assertEventPrecedes(int read) {
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+    assertThat(watcher.transcript()).containsSequence("DATA_CHANGED /a", "reply " + read);
+  }
+}
