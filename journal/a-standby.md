@@ -1,6 +1,6 @@
 # A standby
 
-2027-01-08 · partly replaced by [a standby that skipped writes](bug-standby-skips-writes.md) and [a promotion that could not finish](bug-promotion-leaves-no-cluster-serving.md)
+2027-01-08 · replaced in part by [a standby that skipped writes](bug-standby-skips-writes.md) and [a promotion that could not finish](bug-promotion-leaves-no-cluster-serving.md)
 
 ## Problem
 
