@@ -68,7 +68,7 @@ class StandbyBacklogTest {
                           default -> create(prefix + i, PERSISTENT);
                         })));
     var hold = regions.second.store.holdNext(Rig.touching(prefix + 150));
-    while (!hold.hasCaught()) {
+    for (int i = 0; i < 100 && !hold.hasCaught(); i++) {
       regions.stepPastFailures();
       regions.second.runFor(ofMillis(100));
     }

@@ -17,6 +17,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -73,8 +74,10 @@ final class Handover {
   /**
    * Leaves the primary stopped for good, and the replica with the same tree. After a {@link
    * TransferFailure} it can be called again.
+   *
+   * @param zxidsAbove says how far the standby's store must jump
    */
-  void complete(Replica replica) throws Refusal {
+  void complete(Replica replica, ToLongFunction<State> zxidsAbove) throws Refusal {
     requireNo(replica.state().verdict().advice());
     if (replica.state().source().stream() != source.stream()) {
       throw new Refusal(
@@ -94,7 +97,7 @@ final class Handover {
       catchUp(follower);
       comparison.run(follower);
       replica.flush();
-      store.skipPast(Promotion.zxidsAbove(replica.state(), clock.instant()));
+      store.skipPast(zxidsAbove.applyAsLong(replica.state()));
       requireNearness();
       catchUp(follower);
       requireRoom();

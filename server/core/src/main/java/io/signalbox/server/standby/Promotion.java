@@ -122,13 +122,21 @@ public final class Promotion {
       promote(
           handover::headway,
           replica -> {
-            handover.complete(replica);
+            Ancestry whole = primary.look(Ancestry::in).orElse(first.source().ancestry());
+            handover.complete(
+                replica,
+                state -> {
+                  Instant now = clock.instant();
+                  return notes
+                      .clearing(new Leap(zxidsAbove(state, now), 0), whole, state, now)
+                      .aboveZxid();
+                });
             // A primary that was itself promoted may still be waiting out a lost lock.
             Loss loss =
                 primary.look(Failover::hasEmbargo)
                     ? new Loss(0, replica.longestTimeoutMillis())
                     : Loss.NONE;
-            Ancestry whole = primary.look(Ancestry::in).orElseThrow();
+
             State state = replica.state();
             replica.commit(
                 state.with(state.standing().judged(Verdict.SOUND)).promoting(loss),

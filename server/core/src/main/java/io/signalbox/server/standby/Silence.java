@@ -23,7 +23,7 @@ public final class Silence {
 
   private static final Duration PERIOD = Duration.ofMillis(250);
 
-  /** A longer time between two looks is a pause. */
+  /** A longer time between two looks voids it. One that is merely long adds little to it. */
   private static final Duration MAX_GAP = Duration.ofSeconds(3);
 
   private static final int MAX_PAUSES = 10;
@@ -40,7 +40,7 @@ public final class Silence {
   private final Duration span;
   private final BooleanSupplier hasAnswered;
   private final News first;
-  private long sinceMillis;
+  private long watchedMillis;
   private long lookedMillis;
 
   /**
@@ -55,8 +55,7 @@ public final class Silence {
     this.span = span;
     this.hasAnswered = hasAnswered;
     this.first = store.look(News::in);
-    this.sinceMillis = clock.millis();
-    this.lookedMillis = sinceMillis;
+    this.lookedMillis = clock.millis();
   }
 
   /**
@@ -83,11 +82,13 @@ public final class Silence {
       }
       long nowMillis = clock.millis();
       if (nowMillis < lookedMillis || nowMillis - lookedMillis > MAX_GAP.toMillis()) {
-        sinceMillis = nowMillis;
+        watchedMillis = 0;
         pauses++;
+      } else {
+        watchedMillis += Math.min(nowMillis - lookedMillis, 2 * PERIOD.toMillis());
       }
       lookedMillis = nowMillis;
-      if (nowMillis - sinceMillis >= span.toMillis()) {
+      if (watchedMillis >= span.toMillis()) {
         return true;
       }
     }
