@@ -29,6 +29,7 @@ import io.signalbox.cli.tls.CertificatesCommand;
 import io.signalbox.cli.transfer.ArchiveCommand;
 import io.signalbox.cli.transfer.BackupCommand;
 import io.signalbox.cli.transfer.HistoryCommand;
+import io.signalbox.cli.transfer.ReopenCommand;
 import io.signalbox.cli.transfer.RestoreCommand;
 import io.signalbox.foundationdb.FoundationDbException;
 import io.signalbox.netty.NameCache;
@@ -81,6 +82,7 @@ public final class Signalbox {
           ForceRejoinCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          ReopenCommand.class,
           ArchiveCommand.class,
           HistoryCommand.class,
           StandbyCommand.class,

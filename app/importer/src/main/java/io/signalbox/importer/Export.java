@@ -3,12 +3,16 @@ package io.signalbox.importer;
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.Lifespan;
+import io.signalbox.server.schema.NameOffsets;
+import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.transfer.Backup;
 import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Item;
+import io.signalbox.server.transfer.Leap;
 import io.signalbox.server.transfer.TransferFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -37,6 +41,7 @@ final class Export implements Backup.Sink {
 
   private boolean mayWrapCounters;
   private boolean mayEndSessions;
+  private int trustedMillis;
 
   @Override
   public void add(Item item) {
@@ -46,6 +51,11 @@ final class Export implements Backup.Sink {
   @Override
   public void revise(ItemId itemId, Optional<Item> item) {
     items.compute(itemId, (_, _) -> item.orElse(null));
+  }
+
+  /** ZooKeeper makes a sequential name of the counter alone. */
+  void addToCounters(NameOffsets offsets) {
+    items.replaceAll((_, item) -> Leap.addOffset(item, offsets));
   }
 
   /** Has {@link #write} warn of a sequential counter that does not fit, and not refuse it. */
@@ -89,6 +99,11 @@ final class Export implements Backup.Sink {
     return inventory.describeWithOnly(timeoutsMillis.keySet());
   }
 
+  /** For how long clients may trust the locks that {@link #write} has left out. */
+  Duration trustInOmittedLocks() {
+    return Duration.ofMillis(trustedMillis);
+  }
+
   /** What the operator must know or do before ZooKeeper starts. */
   Set<String> warnings() {
     return warnings;
@@ -101,7 +116,12 @@ final class Export implements Backup.Sink {
     for (Item item : items.values()) {
       if (item instanceof Item.Session session && session.live()) {
         boolean isAccepted = Arrays.equals(session.password(), ZooKeeperPasswords.of(session.id()));
-        if (isAccepted && session.isRestored()) {
+        if (Passwords.isWithheld(session.password())) {
+          // ZooKeeper derives a password from the id, and its client may still have that one.
+          trustedMillis = Math.max(trustedMillis, session.timeoutMillis());
+          warnings.add(
+              "sessions that an eviction, a restore or a promotion has taken from their clients have yet to expire. An export leaves them out, and waits for their timeouts");
+        } else if (isAccepted && session.isRestored()) {
           doubtful++;
         } else {
           timeoutsMillis.put(session.id(), session.timeoutMillis());

@@ -10,12 +10,16 @@ import io.signalbox.cli.transfer.RaisedItems;
 import io.signalbox.cli.transfer.Recovery;
 import io.signalbox.cli.transfer.Report;
 import io.signalbox.cli.transfer.Target;
+import io.signalbox.server.schema.Ancestry;
+import io.signalbox.server.schema.Failover;
+import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.transfer.Leap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,7 +32,7 @@ import picocli.CommandLine.Parameters;
     name = "signalbox export",
     description = {
       "Writes every node and session, as of one zxid, as a data directory for ZooKeeper.",
-      "Stop the servers first."
+      "Stop the servers first. No server can use the store afterwards, until 'signalbox reopen'."
     })
 public final class ExportCommand implements Runnable {
   @Mixin HelpOption help;
@@ -66,6 +70,12 @@ public final class ExportCommand implements Runnable {
               + " that have not reconnected since a restore.")
   private boolean force;
 
+  /** The moment that was read, and for how long clients may trust locks that it lacks. */
+  private record Read(long zxid, Duration embargo) {}
+
+  private final long startNanos = System.nanoTime();
+  private String summary = "";
+
   public static void main(String[] arguments) {
     Signalbox.execute(new ExportCommand(), arguments);
   }
@@ -74,7 +84,7 @@ public final class ExportCommand implements Runnable {
   public void run() {
     if (backup == null && recovery.isGiven()) {
       throw new CommandFailure(
-          "--above, --counter-margin and --planned-move are for --backup: a store has lost nothing");
+          "--above, --counter-margin, --down-for and --planned-move are for --backup: a store has lost nothing");
     }
     ZooKeeperLibrary.configure();
     Report report = new Report();
@@ -87,39 +97,74 @@ public final class ExportCommand implements Runnable {
         export.letCountersWrap();
         export.endDoubtfulSessions();
       }
-      long zxid = backup == null ? readStore(export, report) : readBackup(backup, export, report);
       // Only its owner can read it, as is right for nodes whose ACLs guard them.
       Path partial = Files.createTempDirectory(dataDirectory, DataFiles.FOLDER + ".partial.");
       partial.toFile().deleteOnExit();
-      report.say("Writing " + folder);
-      String summary = "Exported " + export.write(zxid, partial);
+      if (backup == null) {
+        exportStore(export, partial, report);
+      } else {
+        write(export, readBackup(backup, export, report), partial, report);
+      }
       PrivateFiles.putInPlace(partial, folder);
-      report.say(summary);
+      report.say("Exported " + summary);
       export.warnings().forEach(Report::warn);
     } catch (IOException failure) {
       throw new CommandFailure("cannot write " + folder, failure);
     }
   }
 
-  private long readStore(Export into, Report report) {
+  private void exportStore(Export export, Path partial, Report report) {
     try (Target target = new Target(cluster.configuration())) {
-      BooleanSupplier servers = isRehearsal ? () -> false : target.watchForServers();
-      requireNone(servers);
-      long zxid = target.copyTo(into, report);
-      requireNone(servers);
-      return zxid;
+      Runnable copy = () -> write(export, readStore(target, export, report), partial, report);
+      if (isRehearsal) {
+        copy.run();
+      } else if (target.watchForServers().getAsBoolean()) {
+        throw new CommandFailure(
+            "a server is running, and ZooKeeper would lack what it serves from now on. Stop every"
+                + " server, or give --rehearsal if no client will use this export");
+      } else {
+        target.stopForMove().during(copy);
+        report.say(
+            "The store is stopped. Until ZooKeeper has served, 'signalbox reopen' takes that back");
+      }
     }
   }
 
-  private static void requireNone(BooleanSupplier servers) {
-    if (servers.getAsBoolean()) {
-      throw new CommandFailure(
-          "a server is running, and ZooKeeper would lack what it serves from now on. Stop every"
-              + " server, or give --rehearsal if no client will use this export");
+  private Read readStore(Target target, Export into, Report report) {
+    long zxid = target.copyTo(into, report);
+    target.blocking().look(Ancestry::in).ifPresent(it -> into.addToCounters(it.nameOffsets()));
+    return new Read(zxid, Duration.ofMillis(target.blocking().look(Failover::embargoMillis)));
+  }
+
+  /** ZooKeeper knows no embargo, so it gets its files only once that is over. */
+  private void write(Export export, Read read, Path partial, Report report) {
+    Path folder = dataDirectory.resolve(DataFiles.FOLDER);
+    report.say("Writing " + folder);
+    try {
+      summary = export.write(read.zxid, partial);
+    } catch (IOException failure) {
+      throw new CommandFailure("cannot write " + folder, failure);
+    }
+    long endNanos =
+        startNanos + Math.max(read.embargo.toNanos(), export.trustInOmittedLocks().toNanos());
+    if (!isRehearsal) {
+      waitUntil(endNanos, report);
     }
   }
 
-  private long readBackup(Path file, Export into, Report report) {
+  private static void waitUntil(long endNanos, Report report) {
+    Duration left = Duration.ofNanos(endNanos - System.nanoTime());
+    if (left.isPositive()) {
+      report.say(
+          "Waiting for %d s, since a client may still trust a lock that the export lacks"
+              .formatted(left.toSeconds()));
+    }
+    while (endNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(endNanos - System.nanoTime());
+    }
+  }
+
+  private Read readBackup(Path file, Export into, Report report) {
     report.say("Reading " + file);
     return BackupFile.read(
         file,
@@ -127,17 +172,20 @@ public final class ExportCommand implements Runnable {
           long zxid = reader.get().zxid();
           Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
           Instant now = Instant.now();
-          Recovery.Plan plan = recovery.plan(reader.get(), directory, now);
+          Recovery.Plan plan = recovery.plan(reader.get(), directory, cluster.configuration(), now);
           Leap leap = plan.leap();
-          RaisedItems items = new RaisedItems(reader.get(), leap);
+          RaisedItems items = new RaisedItems(reader.get(), plan, NameOffsets.NONE);
           items.forEachRemaining(into::add);
-          plan.noteIn(directory, now);
+          if (!isRehearsal) {
+            recovery.stopOldStore(reader.get(), cluster.configuration(), report);
+            plan.leaveNote();
+          }
           items.explain(report);
           if (!recovery.isPlannedMove()) {
             into.endSessions();
             report.say("The sessions are left out, with their ephemerals");
           }
-          return Math.max(zxid, leap.aboveZxid());
+          return new Read(Math.max(zxid, leap.aboveZxid()), plan.embargo());
         });
   }
 

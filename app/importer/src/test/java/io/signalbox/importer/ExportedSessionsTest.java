@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.schema.Nodes;
+import io.signalbox.server.tenants.Eviction;
 import io.signalbox.server.transfer.Item;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZooKeeperServer;
@@ -47,7 +49,15 @@ class ExportedSessionsTest {
   }
 
   @Test
-  void unlessZooKeeperWillRefuseItsPassword() throws IOException {
+  void norIsOneThatWasEvicted() throws IOException {
+    var session = new Item.Session(ID, true, 4000, Eviction.unknownPassword(new Random(1)));
+
+    assertThat(exported(session)).isEmpty();
+    assertThat(export.trustInOmittedLocks()).hasMillis(4000);
+  }
+
+  @Test
+  void aRestoredOneIsThereIfZooKeeperWillRefuseItsPassword() throws IOException {
     assertThat(exported(new Item.Session(ID, true, 4000, new byte[16], 100, true))).contains(ID);
   }
 

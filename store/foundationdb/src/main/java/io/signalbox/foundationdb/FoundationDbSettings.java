@@ -23,6 +23,9 @@ public record FoundationDbSettings(
     int threads,
     Duration patience,
     long aboveVersionstamp) {
+  /** As {@code aboveVersionstamp}, it makes a prefix that nobody has used a failure. */
+  public static final long EXISTING_TREE = -1;
+
   /** The contract's limit on keys leaves room for this. */
   private static final int MAX_PREFIX_BYTES = 64;
 

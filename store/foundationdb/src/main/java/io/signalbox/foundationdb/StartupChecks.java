@@ -63,6 +63,10 @@ final class StartupChecks {
     if (!transaction.getRange(prefix.everything(), 1).asList().join().isEmpty()) {
       throw notOurs();
     }
+    if (settings.aboveVersionstamp() == FoundationDbSettings.EXISTING_TREE) {
+      throw new FoundationDbException(
+          "FoundationDB has no tree under the prefix '%s'".formatted(prefix));
+    }
     VersionstampMapping mapping = newMapping(transaction);
     transaction.set(prefix.header(), Headers.encode(mapping));
     return mapping;
@@ -70,11 +74,16 @@ final class StartupChecks {
 
   /**
    * Running servers hold their mapping, so afterwards it can jump only with the whole cluster's
-   * version. It therefore starts above all that may be loaded into it, a neighbour's backup too.
+   * version. It therefore starts above all that may be loaded into it, a neighbour's backup too. A
+   * restore knows what that is, and starts no higher: later restores of its tree could not know of
+   * it.
    */
   private VersionstampMapping newMapping(Transaction transaction) {
     long version = transaction.getReadVersion().join();
-    long above = Math.max(LEAST_ORIGIN, settings.aboveVersionstamp());
+    if (settings.aboveVersionstamp() > 0) {
+      return VersionstampMapping.startingAbove(settings.aboveVersionstamp(), version);
+    }
+    long above = LEAST_ORIGIN;
     for (VersionstampMapping neighbour : Headers.ofEveryTree(transaction.snapshot())) {
       if (neighbour.covers(version) && neighbour.through(version) <= MAX_INHERITED_ORIGIN) {
         above = Math.max(above, neighbour.through(version));

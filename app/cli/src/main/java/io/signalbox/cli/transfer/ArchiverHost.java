@@ -9,6 +9,7 @@ import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.transfer.BackupNote;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -48,7 +49,9 @@ final class ArchiverHost extends CommandHost implements Archiver.Host {
       Instant begun = Instant.now();
       long zxid = source.copyBaseTo(spool, report);
       Ancestry ancestry = BackupNote.ancestryOf(source.blocking(), Instant.now());
-      return Base.write(folder, zxid, new BackupNote(begun, true, ancestry), spool::drain);
+      var note =
+          new BackupNote(begun, true, ancestry, source.longestTimeoutMillis(), Optional.empty());
+      return Base.write(folder, zxid, note, spool::drain);
     } catch (IOException failure) {
       throw new CommandFailure("cannot write to " + folder.path(), failure);
     }

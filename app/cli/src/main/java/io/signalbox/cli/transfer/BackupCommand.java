@@ -1,18 +1,16 @@
 package io.signalbox.cli.transfer;
 
 import io.signalbox.cli.common.CommandFailure;
-import io.signalbox.cli.common.PrivateFiles;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.contract.Limits;
 import io.signalbox.server.schema.Failover;
 import io.signalbox.server.transfer.BackupNote;
-import io.signalbox.server.transfer.BackupReader;
 import io.signalbox.server.transfer.BackupWriter;
+import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Lineage;
-import io.signalbox.server.transfer.TransferFailure;
+import io.signalbox.server.transfer.Move;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -50,6 +48,17 @@ public final class BackupCommand implements Runnable {
       description = "Replace the file even if it is a backup of another store, or a later one.")
   private boolean force;
 
+  /**
+   * Makes sure that the store takes no write that the file lacks. It is off because no server can
+   * use the store afterwards. Give it to move to another store. Nothing was measured. See
+   * journal/bug-a-paused-server-is-taken-for-stopped.md.
+   */
+  @Option(
+      names = "--planned-move",
+      description =
+          "First stop the store from serving, until 'signalbox reopen'. Stop the servers before.")
+  private boolean isPlannedMove;
+
   @Override
   public void run() {
     Report report = new Report();
@@ -61,22 +70,17 @@ public final class BackupCommand implements Runnable {
     }
     try (Target target = new Target(cluster.configuration());
         Spool spool = new Spool(newFileBeside())) {
-      Instant begun = Instant.now();
-      BooleanSupplier servers = target.watchForServers();
-      long zxid = target.copyTo(spool, report);
-      BackupNote note =
-          new BackupNote(
-              begun,
-              servers.getAsBoolean() || target.blocking().look(Failover::stoppedFor).isPresent(),
-              BackupNote.ancestryOf(target.blocking(), Instant.now()));
-      if (!note.sawServers()) {
-        report.say("No server ran. If none is started again, restore this with --planned-move");
+      if (!isPlannedMove) {
+        backUp(target, spool, 0, report);
+        return;
+      } else if (target.watchForServers().getAsBoolean()) {
+        throw new CommandFailure(
+            "a server is running, and the store was left as it is: stop every server first");
       }
-      report.say("Writing " + file);
-      report.say("Backed up " + write(zxid, note, spool));
-      if (zxid > Limits.MAX_SKIPPED_VERSIONSTAMP) {
-        Report.warn("its zxid is too high to be restored, so only 'export --backup' can use it");
-      }
+      Move move = target.stopForMove();
+      move.during(() -> backUp(target, spool, move.id(), report));
+      report.say(
+          "The store is stopped. Restore this with --planned-move, or go back with 'signalbox reopen'");
     } catch (IOException failure) {
       throw new CommandFailure("cannot write " + file, failure);
     } catch (UncheckedIOException failure) {
@@ -84,11 +88,51 @@ public final class BackupCommand implements Runnable {
     }
   }
 
-  private Inventory write(long zxid, BackupNote note, Spool spool) throws IOException {
+  private void backUp(Target target, Spool spool, long move, Report report) {
+    BlockingStore store = target.blocking();
+    Instant begun = Instant.now();
+    BooleanSupplier servers = target.watchForServers();
+    Move.Standing before = store.look(Move.Standing::in);
+    var source =
+        new BackupNote.Source(
+            OldStore.locationOf(cluster.configuration()),
+            move,
+            before.lastSign(),
+            before.mayHaveServers(),
+            store.look(Failover::embargoMillis));
+    long zxid = target.copyTo(spool, report);
+    Move.Standing after = store.look(Move.Standing::in);
+    boolean sawServers =
+        move == 0 ? after.isStopped() || servers.getAsBoolean() : after.move().orElse(0) != move;
+    var note =
+        new BackupNote(
+            begun,
+            sawServers,
+            BackupNote.ancestryOf(store, Instant.now()),
+            target.longestTimeoutMillis(),
+            Optional.of(source));
+    if (!sawServers && move == 0) {
+      report.say("No server ran. If none is started again, restore this with --planned-move");
+    }
+    long loadedZxid = store.look(view -> view.get(view.tables().importLock().state())).loadedZxid();
+    report.say("Writing " + file);
+    try {
+      report.say("Backed up " + write(zxid, loadedZxid, note, spool));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    if (zxid > Limits.MAX_SKIPPED_VERSIONSTAMP) {
+      Report.warn("its zxid is too high to be restored, so only 'export --backup' can use it");
+    }
+  }
+
+  private Inventory write(long zxid, long loadedZxid, BackupNote note, Spool spool)
+      throws IOException {
     Path partial = newFileBeside();
     partial.toFile().deleteOnExit();
     Inventory inventory = new Inventory(zxid);
-    Optional<Lineage> lineage = readEarlier();
+    Replacement replacement = new Replacement(file);
+    Optional<Lineage> lineage = force ? Optional.empty() : replacement.readEarlier();
     try (FileChannel out = FileChannel.open(partial, StandardOpenOption.WRITE)) {
       BackupWriter writer = new BackupWriter(Channels.newOutputStream(out), zxid, note);
       spool.drain(
@@ -98,28 +142,17 @@ public final class BackupCommand implements Runnable {
             writer.add(item);
           });
       inventory.requireWhole();
-      Optional<String> objection = lineage.flatMap(it -> it.objection(zxid));
+      Optional<String> objection =
+          lineage.flatMap(it -> it.objection(note.ancestry(), zxid, loadedZxid));
       if (objection.isPresent()) {
-        throw new CommandFailure(
-            "%s was left as it is: %s. Name another file, or replace it with --force"
-                .formatted(file, objection.get()));
+        throw replacement.refusal(
+            objection.get() + ". Name another file, or replace it with --force");
       }
       writer.finish();
+      out.force(true);
     }
-    PrivateFiles.putInPlace(partial, file);
+    replacement.putInPlace(partial);
     return inventory;
-  }
-
-  /** Of the backup that would be replaced, if there is one to protect. */
-  private Optional<Lineage> readEarlier() throws IOException {
-    if (force || !Files.exists(file)) {
-      return Optional.empty();
-    }
-    try (InputStream in = Files.newInputStream(file)) {
-      return Optional.of(new Lineage(new BackupReader(in)));
-    } catch (TransferFailure noBackup) {
-      return Optional.empty();
-    }
   }
 
   /** Only its owner can read it, as is right for sessions' passwords. */

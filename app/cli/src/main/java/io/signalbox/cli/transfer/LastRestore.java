@@ -21,7 +21,8 @@ import java.util.stream.Stream;
  * few sequential names for a ceiling such as zxids have, so only this can tell how far another
  * copy's counters were raised. One file of notes lies beside the backup, for any machine that
  * restores from there. The other lies with the account, for a backup from anywhere
- * (journal/a-tree-has-a-name.md). No note replaces another.
+ * (journal/a-tree-has-a-name.md). {@link MachineNotes} are for other accounts. No note replaces
+ * another.
  *
  * @param aboveZxid also names the branch that it began
  * @param namesSkipped as in the {@link Ancestry} of the tree that it made
@@ -30,7 +31,7 @@ public record LastRestore(Instant date, long backupZxid, long aboveZxid, long na
   static final String FILE = ".signalbox-last-restore";
 
   /** Stands for the tree of a backup that names none. Its notes count for all, and all for it. */
-  static final String ANY_TREE = "-";
+  private static final String ANY_TREE = "-";
 
   /** A file has the newest first. Signalbox 0.4 reads and writes only the first four lines. */
   private static final int LINES = 5;
@@ -47,6 +48,21 @@ public record LastRestore(Instant date, long backupZxid, long aboveZxid, long na
    * @param lastWrite when a client last changed it
    */
   public record Copy(Ancestry ancestry, long zxid, Instant date, Instant lastWrite) {}
+
+  /** Where the notes of a tree are, and under which name. */
+  record Places(String tree, List<Path> files, MachineNotes machine) {
+    private static Places of(Ancestry ancestry, Path account) {
+      String tree = treeOf(ancestry);
+      return new Places(
+          tree,
+          List.of(account.resolve(tree)),
+          new MachineNotes(MachineNotes.USUAL_FOLDER, ancestry.tree()));
+    }
+
+    Places forAnyTree() {
+      return new Places(ANY_TREE, files, machine);
+    }
+  }
 
   private record Entry(LastRestore note, String tree) {
     static Entry parse(List<String> lines) {
@@ -83,16 +99,17 @@ public record LastRestore(Instant date, long backupZxid, long aboveZxid, long na
 
   /** For a promotion, which has no directory. */
   public static Leap clearing(Leap alone, Copy copy, Path account, Instant now) {
-    String tree = treeOf(copy.ancestry);
-    return clearing(alone, copy, tree, List.of(account.resolve(tree)), now);
+    return clearing(alone, copy, Places.of(copy.ancestry, account), now);
   }
 
   /** The leap that clears every noted restore, given what the copy would need by itself. */
-  static Leap clearing(Leap alone, Copy copy, String tree, List<Path> files, Instant now) {
-    return files.stream()
-        .flatMap(file -> read(file).stream())
-        .filter(entry -> entry.mayBeOf(tree))
-        .map(Entry::note)
+  static Leap clearing(Leap alone, Copy copy, Places places, Instant now) {
+    Stream<LastRestore> filed =
+        places.files.stream()
+            .flatMap(file -> read(file).stream())
+            .filter(entry -> entry.mayBeOf(places.tree))
+            .map(Entry::note);
+    return Stream.concat(filed, places.machine.read().stream())
         .filter(note -> !copy.ancestry.hasComeThrough(note.aboveZxid))
         .filter(note -> !copy.lastWrite.isAfter(note.date.plus(MAX_OVERLAP)))
         .map(note -> note.clearedBy(alone, copy, now))
@@ -101,12 +118,14 @@ public record LastRestore(Instant date, long backupZxid, long aboveZxid, long na
 
   /** For a promotion, which has no directory. */
   public void leaveFor(Ancestry ancestry, Path account) {
-    leaveFor(treeOf(ancestry), List.of(account.resolve(treeOf(ancestry))));
+    leaveIn(Places.of(ancestry, account));
   }
 
-  void leaveFor(String tree, List<Path> files) {
-    for (Path file : files) {
-      Stream<Entry> entries = Stream.concat(Stream.of(new Entry(this, tree)), read(file).stream());
+  void leaveIn(Places places) {
+    places.machine.leave(this);
+    for (Path file : places.files) {
+      Stream<Entry> entries =
+          Stream.concat(Stream.of(new Entry(this, places.tree)), read(file).stream());
       try {
         Files.createDirectories(file.resolveSibling("."));
         PrivateFiles.write(file, entries.limit(MAX_NOTES).map(Entry::text).collect(joining()));

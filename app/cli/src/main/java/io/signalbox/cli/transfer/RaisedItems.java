@@ -1,23 +1,29 @@
 package io.signalbox.cli.transfer;
 
+import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Leap;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 
-/** A backup's items after a {@link Leap}, and what the operator must know of it. */
+/** A copy's items as its plan has them served, and what the operator must know of that. */
 public final class RaisedItems implements Iterator<Item> {
   private static final int MAX_NAMED = 5;
 
   private final Iterator<Item> items;
   private final Leap leap;
+  private final NameOffsets offsets;
+  private final NameOffsets keptOffsets;
   private final List<String> firstShort = new ArrayList<>();
   private long shortCount;
 
-  public RaisedItems(Iterator<Item> items, Leap leap) {
+  /** Name offsets go into the counters, unless whoever serves the items keeps them. */
+  public RaisedItems(Iterator<Item> items, Recovery.Plan plan, NameOffsets keptOffsets) {
     this.items = items;
-    this.leap = leap;
+    this.leap = plan.leap();
+    this.offsets = plan.original().nameOffsets();
+    this.keptOffsets = keptOffsets;
   }
 
   @Override
@@ -27,11 +33,11 @@ public final class RaisedItems implements Iterator<Item> {
 
   @Override
   public Item next() {
-    Item item = items.next();
+    Item item = Leap.addOffset(items.next(), offsets);
     if (item instanceof Item.Node node && leap.fallsShortAt(node) && shortCount++ < MAX_NAMED) {
       firstShort.add("%.200s".formatted(node.path()));
     }
-    return leap.raise(item);
+    return Leap.removeOffset(leap.raise(item), keptOffsets);
   }
 
   public static String describe(Leap leap) {
@@ -47,8 +53,8 @@ public final class RaisedItems implements Iterator<Item> {
     report.say(describe(leap));
     Report.warn(
         "a backup cannot prove sequential names unique: they repeat under a parent that got more"
-            + " children than that after it, or was itself created after it. They can go back if a backup"
-            + " has been restored since from another directory and by another account");
+            + " children than that after it. They can go back if a backup"
+            + " has been restored since from another directory on another machine");
     if (shortCount > 0) {
       Report.warn(
           ("%,d counters are raised by less, so their names may repeat sooner: %s%s. None gives up"

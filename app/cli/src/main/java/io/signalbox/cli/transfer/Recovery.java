@@ -1,7 +1,12 @@
 package io.signalbox.cli.transfer;
 
+import io.signalbox.cli.archive.Spans;
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.config.ClientSettings;
+import io.signalbox.cli.config.Configuration;
+import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Ancestry;
+import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BackupReader;
 import io.signalbox.server.transfer.Item;
@@ -10,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -34,7 +40,7 @@ public final class Recovery {
       names = "--planned-move",
       description =
           "The servers were stopped before the backup, and nothing has been served since, here or"
-              + " elsewhere. Raises no zxid and no counter.")
+              + " elsewhere. Stops the old store, keeps the sessions, and raises no zxid and no counter.")
   private boolean isPlannedMove;
 
   @Option(
@@ -52,13 +58,23 @@ public final class Recovery {
               + " second of the backup's age.")
   private @Nullable Long counterMargin;
 
+  @Option(
+      names = "--down-for",
+      paramLabel = "TIME",
+      converter = Spans.class,
+      description =
+          "For how long the lost cluster has surely served nobody. New ephemerals wait so much less. Default: 0s.")
+  private Duration downFor = Duration.ZERO;
+
   private final Path account;
+  private final Path machine;
 
   public Recovery() {
-    this(LastRestore.accountsFolder());
+    this(LastRestore.accountsFolder(), MachineNotes.USUAL_FOLDER);
   }
 
-  Recovery(Path account) {
+  Recovery(Path account, Path machine) {
+    this.machine = machine;
     this.account = account;
   }
 
@@ -67,46 +83,137 @@ public final class Recovery {
   }
 
   public boolean isGiven() {
-    return isPlannedMove || aboveZxid != null || counterMargin != null;
+    return isPlannedMove || aboveZxid != null || counterMargin != null || !downFor.isZero();
   }
 
-  /** How far to jump ahead of a backup, and what the tree is to remember of that. */
-  public record Plan(long zxid, Leap leap, Ancestry ancestry, Path account) {
-    /** Call it before the tree can be served, with the backup's directory. */
-    public void noteIn(Path directory, Instant now) {
+  /**
+   * How far to jump ahead of a copy, and what the tree is to remember of that.
+   *
+   * @param zxid through which the copy has its original's history
+   * @param knownZxid through which its counters cover that history
+   * @param embargo for how long the original's clients may trust locks that the copy lacks
+   */
+  public record Plan(
+      long zxid,
+      long knownZxid,
+      Ancestry original,
+      boolean isMove,
+      Leap leap,
+      Duration embargo,
+      LastRestore.Places notes,
+      Instant date) {
+    /** The branch that it begins. */
+    Ancestry ancestry() {
+      return leap.branch(original, zxid, isMove ? Ancestry.Cause.MOVE : Ancestry.Cause.LOSS, date);
+    }
+
+    /** The same with its name offsets, for a store of this format. */
+    Ancestry ancestryIn(int format) {
+      return leap.skippingNames(ancestry().with(offsetsKeptIn(format)), zxid, format);
+    }
+
+    NameOffsets offsetsKeptIn(int format) {
+      return format < Release.FORMAT_0_5 ? NameOffsets.NONE : original.nameOffsets();
+    }
+
+    /** For a tree that is taken from before the end of what is known. */
+    Plan asOf(long earlierZxid) {
+      return new Plan(earlierZxid, knownZxid, original, isMove, leap, embargo, notes, date);
+    }
+
+    /** For a store whose zxids are that high already. */
+    Plan above(long reached) {
+      return new Plan(
+          zxid,
+          knownZxid,
+          original,
+          isMove,
+          leap.atLeast(new Leap(reached, 0)),
+          embargo,
+          notes,
+          date);
+    }
+
+    /** Call it before the tree can be served. */
+    public void leaveNote() {
       if (!leap.equals(Leap.NONE)) {
-        new LastRestore(now, zxid, leap.aboveZxid(), ancestry.namesSkipped())
-            .leaveFor(LastRestore.treeOf(ancestry), notes(ancestry, directory, account));
+        new LastRestore(date, knownZxid, leap.aboveZxid(), ancestry().namesSkipped())
+            .leaveIn(notes);
       }
     }
   }
 
-  /** It reads a backup that has no date to its end. */
-  public Plan plan(BackupReader backup, Path itsDirectory, Instant now) {
-    BackupNote note = backup.note().orElseGet(() -> guessNote(backup, now));
-    return plan(backup.zxid(), note, itsDirectory, now);
+  /** It reads the backup to its end. */
+  public Plan plan(
+      BackupReader backup, Path itsDirectory, Configuration configuration, Instant now) {
+    Instant lastWrite = lastWriteAmong(backup);
+    BackupNote note = backup.note().orElseGet(() -> guessNote(backup.zxid(), lastWrite, now));
+    LastRestore.Places notes = notesOf(note.ancestry(), itsDirectory);
+    return plan(
+        backup.zxid(),
+        note,
+        lastWrite,
+        backup.note().isPresent() ? notes : notes.forAnyTree(),
+        configuration,
+        now);
   }
 
-  public Plan plan(long zxid, BackupNote note, Path directory, Instant now) {
+  LastRestore.Places notesOf(Ancestry ancestry, Path directory) {
+    String tree = LastRestore.treeOf(ancestry);
+    return new LastRestore.Places(
+        tree,
+        List.of(directory.resolve(LastRestore.FILE), account.resolve(tree)),
+        new MachineNotes(machine, ancestry.tree()));
+  }
+
+  Plan plan(
+      long zxid,
+      BackupNote note,
+      Instant lastWrite,
+      LastRestore.Places notes,
+      Configuration configuration,
+      Instant now) {
     if (!isPlannedMove) {
-      return ofALoss(zxid, note, notes(note.ancestry(), directory, account), now);
-    } else if (aboveZxid != null || counterMargin != null) {
+      Duration trust =
+          note.longestTimeoutMillis() > 0
+              ? Duration.ofMillis(note.longestTimeoutMillis())
+              : configuration.get(ClientSettings.SESSION_MAX_TIMEOUT);
+      Leap leap = leapAfterLoss(zxid, note, lastWrite, notes, now);
+      return new Plan(zxid, zxid, note.ancestry(), false, leap, trust.minus(downFor), notes, now);
+    } else if (aboveZxid != null || counterMargin != null || !downFor.isZero()) {
       throw new CommandFailure(
-          "--planned-move raises nothing, so it takes no --above or --counter-margin");
+          "--planned-move raises nothing, so it takes no --above, --counter-margin or --down-for");
     } else if (note.sawServers()) {
       throw new CommandFailure(
-          "a server ran during this backup, so later writes may be missing: stop every server and"
-              + " back up again, or leave out --planned-move");
+          "a server ran during this backup, or another cluster had taken over, so later writes may be missing: stop every server and"
+              + " run 'signalbox backup --planned-move', or leave out --planned-move");
     }
-    return new Plan(zxid, Leap.NONE, note.ancestry(), account);
+    Duration embargo =
+        Duration.ofMillis(note.source().map(BackupNote.Source::embargoMillis).orElse(0));
+    return new Plan(zxid, zxid, note.ancestry(), true, Leap.NONE, embargo, notes, now);
   }
 
-  private static List<Path> notes(Ancestry ancestry, Path directory, Path account) {
-    return List.of(
-        directory.resolve(LastRestore.FILE), account.resolve(LastRestore.treeOf(ancestry)));
+  /**
+   * In a planned move, it returns only if the backup's store has not served since, and will not.
+   */
+  public void stopOldStore(BackupReader backup, Configuration configuration, Report report) {
+    if (isPlannedMove) {
+      OldStore.stop(backup, configuration, report);
+    }
   }
 
-  private Plan ofALoss(long zxid, BackupNote note, List<Path> notes, Instant now) {
+  static Instant lastWriteAmong(Iterator<Item> items) {
+    long newestMillis = 0;
+    while (items.hasNext()) {
+      if (items.next() instanceof Item.Node node) {
+        newestMillis = Math.max(newestMillis, node.mtime());
+      }
+    }
+    return Instant.ofEpochMilli(newestMillis);
+  }
+
+  private Leap leapAfterLoss(
+      long zxid, BackupNote note, Instant lastWrite, LastRestore.Places notes, Instant now) {
     if (counterMargin != null && counterMargin < 0) {
       throw new CommandFailure("--counter-margin must not be negative");
     }
@@ -115,8 +222,14 @@ public final class Recovery {
     Leap byAge = Leap.over(zxid, isFuture ? Duration.ZERO : Duration.between(note.begun(), now));
     Leap alone =
         new Leap(Math.max(byAge.aboveZxid(), ancestry.ceilingAt(now)), byAge.counterMargin());
-    var copy = new LastRestore.Copy(ancestry, zxid, note.begun(), note.begun());
-    Leap estimate = LastRestore.clearing(alone, copy, LastRestore.ANY_TREE, notes, now);
+    // One wrong clock may have left a time that is yet to come.
+    var copy =
+        new LastRestore.Copy(
+            ancestry,
+            zxid,
+            note.begun(),
+            lastWrite.isAfter(note.begun()) ? note.begun() : lastWrite);
+    Leap estimate = LastRestore.clearing(alone, copy, notes, now);
     boolean fits = estimate.aboveZxid() <= Zxid.highestAbove(zxid);
     if (aboveZxid == null && (isFuture || !fits)) {
       throw new CommandFailure(
@@ -127,13 +240,10 @@ public final class Recovery {
                       ? "which is ahead of this machine's clock"
                       : "and too many zxids may have followed it to skip them all"));
     }
-    Leap leap =
-        new Leap(
-            Math.max(
-                Zxid.above(zxid, aboveZxid == null ? 0 : aboveZxid),
-                fits ? estimate.aboveZxid() : 0),
-            counterMargin == null ? estimate.counterMargin() : counterMargin);
-    return new Plan(zxid, leap, leap.branch(ancestry, zxid, Ancestry.Cause.LOSS, now), account);
+    return new Leap(
+        Math.max(
+            Zxid.above(zxid, aboveZxid == null ? 0 : aboveZxid), fits ? estimate.aboveZxid() : 0),
+        counterMargin == null ? estimate.counterMargin() : counterMargin);
   }
 
   /**
@@ -141,19 +251,12 @@ public final class Recovery {
    * second says nothing to a clock that is behind that date. Its tree has the ceiling of
    * Signalbox's first year, unless it lies above that.
    */
-  private static BackupNote guessNote(BackupReader backup, Instant now) {
-    long newestMillis = 0;
-    while (backup.hasNext()) {
-      if (backup.next() instanceof Item.Node node) {
-        newestMillis = Math.max(newestMillis, node.mtime());
-      }
-    }
-    Instant newest = Instant.ofEpochMilli(newestMillis);
+  private static BackupNote guessNote(long zxid, Instant newest, Instant now) {
     Instant taken =
         newest.isBefore(FIRST_RELEASE) && now.isAfter(FIRST_RELEASE) ? FIRST_RELEASE : newest;
     Ancestry usual =
-        Ancestry.ofYear(FIRST_RELEASE.atOffset(ZoneOffset.UTC).getYear(), backup.zxid(), newest);
-    boolean isUsual = backup.zxid() <= usual.ceilingAt(now);
-    return new BackupNote(taken, false, isUsual ? usual : Ancestry.first(backup.zxid(), taken));
+        Ancestry.ofYear(FIRST_RELEASE.atOffset(ZoneOffset.UTC).getYear(), zxid, newest);
+    boolean isUsual = zxid <= usual.ceilingAt(now);
+    return new BackupNote(taken, false, isUsual ? usual : Ancestry.first(zxid, taken));
   }
 }

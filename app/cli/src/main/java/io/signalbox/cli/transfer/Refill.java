@@ -1,11 +1,25 @@
 package io.signalbox.cli.transfer;
 
+import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.store.StoreQuestion;
+import io.signalbox.runtime.Release;
+import io.signalbox.server.schema.NameOffsets;
+import io.signalbox.server.schema.Passwords;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.transfer.BulkLoad;
 import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Item;
+import io.signalbox.server.transfer.Leap;
+import io.signalbox.store.StoreOperator;
+import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.StreamSupport;
 
 /**
  * The items of a lost tree, with which to fill an empty store.
@@ -15,21 +29,102 @@ import java.util.Optional;
  */
 record Refill(long zxid, Optional<Instant> date, Iterable<Item> items) {
   /** Returns once the store serves them. The task runs before the store is changed. */
-  Inventory load(Configuration configuration, Recovery.Plan plan, Runnable first, Report report) {
-    long lastZxid = Math.max(zxid, plan.leap().aboveZxid());
+  Inventory load(
+      Configuration configuration, Recovery.Plan intended, Runnable first, Report report) {
+    long lastZxid = Math.max(zxid, intended.leap().aboveZxid());
     BulkLoad.requireRoomAbove(lastZxid);
     try (Target target = new Target(configuration, lastZxid)) {
       target.requireEmpty();
+      Recovery.Plan plan = fit(intended, lastZxid, target.blocking().look(ReadView::version));
+      int format = markFormat(target, configuration);
+      NameOffsets kept = plan.offsetsKeptIn(format);
+      Iterable<Item> served = plan.isMove() ? items : withoutClients();
       // The inventory keeps the items' own zxid, by which sessions are judged.
-      Inventory inventory = Inventory.of(zxid, new RaisedItems(items.iterator(), plan.leap()));
-      inventory.noteAncestry(plan.ancestry());
+      Inventory inventory = Inventory.of(zxid, new RaisedItems(served.iterator(), plan, kept));
+      inventory.noteAncestry(plan.ancestryIn(format));
+      inventory.noteEmbargo(Math.clamp(plan.embargo().toMillis(), 0, Integer.MAX_VALUE));
       date.filter(Instant.now()::isAfter)
           .ifPresent(it -> inventory.noteSourceTime(it.toEpochMilli()));
       first.run();
-      RaisedItems raised = new RaisedItems(items.iterator(), plan.leap());
+      plan.leaveNote();
+      RaisedItems raised = new RaisedItems(served.iterator(), plan, kept);
       target.load(inventory, raised, lastZxid, report);
-      raised.explain(report);
+      if (!plan.isMove()) {
+        raised.explain(report);
+        report.say(
+            "Old sessions cannot resume. Their ephemerals stay until each one's timeout has run");
+      }
+      if (plan.embargo().isPositive()) {
+        report.say(
+            "Creates of ephemerals wait for about %d s, since a client may still trust a lock that was lost"
+                .formatted(plan.embargo().toSeconds()));
+      }
       return inventory;
     }
+  }
+
+  /**
+   * A new tree on store nodes of an older release is for servers of that release: it is the way
+   * back.
+   */
+  private static int markFormat(Target target, Configuration configuration) {
+    if (!configuration.usesFoundationDb()
+        && target.blocking().look(StoredFormat::check).isEmpty()) {
+      int ofStore =
+          StoreQuestion.ask(StoreOperator::status, configuration)
+              .view()
+              .orElseThrow(() -> new CommandFailure("no store node says which format it uses"))
+              .layout()
+              .format();
+      target
+          .blocking()
+          .transact(
+              StoredFormat::check,
+              (marked, into) -> {
+                if (marked.isEmpty() && ofStore < Release.CURRENT.newestFormat()) {
+                  StoredFormat.mark(Math.max(ofStore, Release.FORMAT_0_3), into);
+                }
+              });
+    }
+    return target.blocking().look(StoredFormat::check).orElse(Release.CURRENT.newestFormat());
+  }
+
+  /**
+   * Later restores must know if the store begins above the tree's ceiling, as beside an old
+   * neighbour.
+   */
+  private static Recovery.Plan fit(Recovery.Plan plan, long lastZxid, long reached) {
+    long expected = Math.max(lastZxid, plan.original().ceilingAt(plan.date()));
+    if (reached
+        <= Leap.over(expected, Duration.between(plan.date(), Instant.now()).plusSeconds(5))
+            .aboveZxid()) {
+      return plan;
+    }
+    Report.warn(
+        ("this store's zxids are at 0x%x already. To restore an earlier backup later, from another directory on another"
+                + " machine, give this cluster's last zxid with --above")
+            .formatted(reached));
+    return plan.above(reached);
+  }
+
+  /**
+   * No client may resume its session after a loss. It may have heard of what was lost, if only by
+   * an event, or its session may have ended there.
+   */
+  private Iterable<Item> withoutClients() {
+    SecureRandom random = new SecureRandom();
+    Map<Long, byte[]> passwords = new HashMap<>();
+    return () ->
+        StreamSupport.stream(items.spliterator(), false)
+            .map(
+                item ->
+                    item instanceof Item.Session it
+                        ? new Item.Session(
+                            it.id(),
+                            it.live(),
+                            it.timeoutMillis(),
+                            passwords.computeIfAbsent(it.id(), _ -> Passwords.withheld(random)))
+                        : item)
+            .iterator();
   }
 }

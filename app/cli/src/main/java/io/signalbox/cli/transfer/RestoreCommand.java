@@ -82,7 +82,7 @@ public final class RestoreCommand implements Runnable {
     require(archive == null || !recovery.isPlannedMove(), "--planned-move needs a backup");
     require(
         !subtree.hasPath() || !recovery.isGiven(),
-        "--above and --counter-margin do not go with --path");
+        "--above, --counter-margin and --down-for do not go with --path");
     Report report = new Report();
     if (file instanceof Path backup) {
       report.say(
@@ -102,10 +102,14 @@ public final class RestoreCommand implements Runnable {
     report.say("Checking " + from);
     Path directory = from.toAbsolutePath().resolveSibling(".").normalize();
     Instant now = Instant.now();
-    Recovery.Plan plan = recovery.plan(backup.get(), directory, now);
+    Recovery.Plan plan = recovery.plan(backup.get(), directory, cluster.configuration(), now);
     BackupReader head = backup.get();
     return new Refill(head.zxid(), head.note().map(BackupNote::begun), backup::get)
-        .load(cluster.configuration(), plan, () -> plan.noteIn(directory, now), report);
+        .load(
+            cluster.configuration(),
+            plan,
+            () -> recovery.stopOldStore(backup.get(), cluster.configuration(), report),
+            report);
   }
 
   private void fill(Path directory, Archive from, When when, Report report) {
@@ -121,12 +125,20 @@ public final class RestoreCommand implements Runnable {
     Instant now = Instant.now();
     Moment known = tree.knownThrough();
     var note = new BackupNote(Instant.ofEpochMilli(known.millis()), true, tree.ancestry());
-    Recovery.Plan plan = recovery.plan(known.zxid(), note, directory, now);
+    Recovery.Plan plan =
+        recovery
+            .plan(
+                known.zxid(),
+                note,
+                Recovery.lastWriteAmong(tree.items().iterator()),
+                recovery.notesOf(note.ancestry(), directory),
+                cluster.configuration(),
+                now)
+            .asOf(zxid);
     Optional<Instant> date =
         when.isZxid() ? Optional.empty() : Optional.of(Instant.ofEpochMilli(when.value()));
     Inventory inventory =
-        new Refill(zxid, date, tree.items())
-            .load(cluster.configuration(), plan, () -> plan.noteIn(directory, now), report);
+        new Refill(zxid, date, tree.items()).load(cluster.configuration(), plan, () -> {}, report);
     report.say("Restored and verified " + inventory);
   }
 

@@ -1,6 +1,7 @@
 package io.signalbox.cli.transfer;
 
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.config.ClientSettings;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.store.Stores;
@@ -9,11 +10,13 @@ import io.signalbox.contract.Store;
 import io.signalbox.netty.NettyRuntime;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
+import io.signalbox.server.schema.Failover;
 import io.signalbox.server.transfer.Backup;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.BulkLoad;
 import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Item;
+import io.signalbox.server.transfer.Move;
 import io.signalbox.server.transfer.Occupancy;
 import io.signalbox.server.transfer.ServerLookout;
 import java.security.SecureRandom;
@@ -31,6 +34,7 @@ public final class Target implements AutoCloseable {
   private final Loop loop;
   private final Store store;
   private final boolean awaitImport;
+  private final int maxTimeoutMillis;
 
   public Target(Configuration configuration) {
     this(configuration, 0);
@@ -49,6 +53,7 @@ public final class Target implements AutoCloseable {
   private Target(Configuration configuration, long lastZxid, UnaryOperator<Network> harm) {
     var nodes = configuration.get(Settings.STORE_NODES);
     awaitImport = configuration.get(Settings.CLUSTER_AWAIT_IMPORT);
+    maxTimeoutMillis = (int) configuration.get(ClientSettings.SESSION_MAX_TIMEOUT).toMillis();
     host = new NettyRuntime(broken::completeExceptionally);
     loop = host.newLoop("transfer");
     store =
@@ -96,6 +101,16 @@ public final class Target implements AutoCloseable {
     return () -> await(lookout::hasSeenOne);
   }
 
+  /** Keeps every server from using the store. */
+  public Move stopForMove() {
+    return Move.stop(blocking(), newId());
+  }
+
+  /** The longest session timeout that its configuration grants, or that its servers have noted. */
+  int longestTimeoutMillis() {
+    return Math.max(maxTimeoutMillis, blocking().look(Failover::longestTimeoutMillis));
+  }
+
   /** Whether servers turn clients away until an import or a restore has finished. */
   public boolean awaitsLoad() {
     return !occupancy().importLock().admitsClients(awaitImport);
@@ -133,7 +148,7 @@ public final class Target implements AutoCloseable {
     return await(() -> Occupancy.ask(loop, store));
   }
 
-  /** An id for a load or a backup. */
+  /** An id for a load, a backup or a move. */
   private static long newId() {
     return new SecureRandom().nextLong(1, Long.MAX_VALUE);
   }

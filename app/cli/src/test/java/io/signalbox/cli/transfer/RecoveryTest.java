@@ -3,6 +3,7 @@ package io.signalbox.cli.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.signalbox.cli.config.Configuration;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.transfer.BackupNote;
@@ -12,17 +13,22 @@ import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Leap;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class RecoveryTest {
@@ -30,6 +36,8 @@ class RecoveryTest {
   private static final Instant NOW = Instant.parse("2027-06-01T00:00:00Z");
   private static final Duration DAY = Duration.ofDays(1);
   private static final Duration QUIET_FOR = Duration.ofDays(30);
+
+  private static final Configuration USUAL = new Configuration(Map.of());
 
   @TempDir Path directory;
 
@@ -91,17 +99,131 @@ class RecoveryTest {
 
   @Test
   void theOperatorsZxidIsRememberedForItsTreeAlone() {
-    Recovery plain = new Recovery(directory.resolve("account"));
+    Recovery plain = new Recovery(directory.resolve("account"), directory);
     BackupNote note = note(NOW.minus(DAY), true);
-    CommandLine.populateCommand(
-            new Recovery(directory.resolve("account")), "--above=0x800000000000000")
-        .plan(ZXID, note, directory.resolve("first"), NOW)
-        .noteIn(directory.resolve("first"), NOW);
+    var raised =
+        CommandLine.populateCommand(
+            new Recovery(directory.resolve("account"), directory), "--above=0x800000000000000");
+    plan(raised, ZXID, note, directory.resolve("first"), NOW).leaveNote();
 
-    assertThat(plain.plan(ZXID, note, directory, NOW.plusSeconds(1)).leap().aboveZxid())
+    assertThat(plan(plain, ZXID, note, directory, NOW.plusSeconds(1)).leap().aboveZxid())
         .isGreaterThan(1L << 59);
-    assertThat(plain.plan(ZXID, note(NOW.minus(QUIET_FOR), true), directory, NOW).leap())
+    assertThat(plan(plain, ZXID, note(NOW.minus(QUIET_FOR), true), directory, NOW).leap())
         .isEqualTo(atTheCeiling(QUIET_FOR));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreWithNoMarginHidesNoEarlierNote(boolean isOfTheSameTree) {
+    BackupNote older = note(NOW.minus(DAY), true);
+    var newer = new BackupNote(NOW, true, older.ancestry());
+    Leap first = restore(ZXID, older, NOW);
+
+    restore(
+        ZXID + 1,
+        isOfTheSameTree ? newer : note(NOW, true),
+        NOW.plusSeconds(1),
+        "--counter-margin=0");
+
+    assertThat(restore(ZXID + 1, newer, NOW.plusSeconds(2)).counterMargin())
+        .isGreaterThan(first.counterMargin());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 600})
+  void aNoteCountsThoughTheIdleOriginalWasCopiedLongAfterIt(int minutes) {
+    BackupNote note = note(NOW, true);
+    Duration served = Duration.ofMinutes(minutes);
+    Instant later = NOW.plus(served);
+    Leap first = restore(ZXID, note, NOW);
+
+    Leap second = restore(ZXID + 1, new BackupNote(later, true, note.ancestry()), later);
+
+    assertThat(second.counterMargin()).isGreaterThan(first.counterMargin() + Leap.namesIn(served));
+  }
+
+  @Test
+  void butNotIfTheOriginalWentOnServingOrTheCopyDescendsFromIt() {
+    BackupNote note = note(NOW.minus(DAY), true);
+    Recovery.Plan rehearsal =
+        plan(new Recovery(directory, directory), ZXID, note, directory, NOW.minus(DAY));
+    rehearsal.leaveNote();
+    var ofTheRehearsal = new BackupNote(NOW.minus(DAY), true, rehearsal.ancestry());
+
+    assertThat(leapFrom(NOW, new BackupNote(NOW, true, note.ancestry())))
+        .isEqualTo(atTheCeiling(Duration.ZERO));
+    assertThat(leap(ofTheRehearsal)).isEqualTo(atTheCeiling(DAY));
+  }
+
+  @Test
+  void aSecondRestoreClearsTheRecoveriesOfAFoundationDb() {
+    long first = restore(ZXID, note(NOW, true), NOW).aboveZxid();
+
+    assertThat(restore(ZXID, note(NOW, true), NOW.plusSeconds(20)).aboveZxid())
+        .isGreaterThan(first + (((20 + 3 * 100) * 1_000_000L) << 13));
+  }
+
+  @Test
+  void aRestoreClearsOneWithWhichItSharesOnlyTheMachine() {
+    checkThatARestoreClearsAnotherAccounts(directory);
+  }
+
+  @Test
+  @ExpectedToFail("Nothing links two restores that share no directory, account or machine")
+  void aRestoreClearsOneWithWhichItSharesNothing() {
+    checkThatARestoreClearsAnotherAccounts(directory.resolve("another-machine"));
+  }
+
+  private void checkThatARestoreClearsAnotherAccounts(Path machine) {
+    BackupNote older = note(NOW.minus(DAY), true);
+    Path here = directory.resolve("here");
+    Path there = directory.resolve("there");
+    Recovery.Plan first = plan(new Recovery(here, directory), ZXID, older, here, NOW);
+    first.leaveNote();
+
+    var newer = new BackupNote(NOW, true, older.ancestry());
+    assertThat(
+            plan(new Recovery(there, machine), ZXID + 1, newer, there, NOW).leap().counterMargin())
+        .isGreaterThan(first.leap().counterMargin());
+  }
+
+  @Test
+  void aNoteByOneWhoDoesNotKnowTheTreeCountsForNothing() {
+    new MachineNotes(directory, 7).leave(new LastRestore(NOW, 1, 1L << 61, 1L << 30));
+
+    assertThat(leap(note(NOW.minus(DAY), true))).isEqualTo(atTheCeiling(DAY));
+  }
+
+  @Test
+  void aNoteOfFourLinesCounts() throws IOException {
+    Files.writeString(directory.resolve(LastRestore.FILE), NOW + "\n0x1\n0x2\n500000000\n");
+
+    assertThat(leap(note(NOW, true)).counterMargin()).isEqualTo(501_000_000);
+  }
+
+  @Test
+  void locksWaitForTheLostClustersLongestTimeout() {
+    var note = new BackupNote(NOW, false, Ancestry.first(ZXID, NOW), 90_000, Optional.empty());
+
+    assertThat(planFrom(NOW, note).embargo()).hasSeconds(90);
+    assertThat(planFrom(NOW, note, "--down-for=1m").embargo()).hasSeconds(30);
+    assertThat(planFrom(NOW, note, "--planned-move").embargo()).isZero();
+    assertThat(planFrom(NOW, null).embargo()).hasSeconds(40);
+  }
+
+  /** Of a tree that was last written now. */
+  private Leap restore(long zxid, BackupNote note, Instant when, String... options) {
+    Recovery recovery = CommandLine.populateCommand(new Recovery(directory, directory), options);
+    var plan =
+        recovery.plan(zxid, note, NOW, recovery.notesOf(note.ancestry(), directory), USUAL, when);
+    plan.leaveNote();
+    return plan.leap();
+  }
+
+  private static Recovery.Plan plan(
+      Recovery recovery, long zxid, BackupNote note, Path from, Instant now) {
+    return recovery.plan(
+        zxid, note, note.begun(), recovery.notesOf(note.ancestry(), from), USUAL, now);
   }
 
   private void backUpAndRestore(Random random, String shared, Path root) {
@@ -124,10 +246,16 @@ class RecoveryTest {
       Tree backup = backups.get(random.nextInt(backups.size()));
       Path from = root.resolve("directory-" + (shared.equals("directory") ? 0 : step));
       Path account = root.resolve("account-" + (shared.equals("account") ? 0 : step));
-      Recovery.Plan plan = new Recovery(account).plan(backup.zxid, backup.note, from, now);
+      Recovery.Plan plan =
+          plan(
+              new Recovery(account, root.resolve("no-machine")),
+              backup.zxid,
+              backup.note,
+              from,
+              now);
       assertThat(plan.leap().aboveZxid()).isGreaterThan(zxid);
       if (!shared.equals("nothing")) {
-        plan.noteIn(from, now);
+        plan.leaveNote();
         // Margins add up only to 2^40, which is a hundred times the last name of ten digits.
         assertThat(backup.counter + plan.leap().counterMargin())
             .isGreaterThanOrEqualTo(Math.min(counter, 1L << 40));
@@ -158,6 +286,10 @@ class RecoveryTest {
   }
 
   private Leap leapFrom(Instant lastChange, @Nullable BackupNote note, String... options) {
+    return planFrom(lastChange, note, options).leap();
+  }
+
+  private Recovery.Plan planFrom(Instant lastChange, @Nullable BackupNote note, String... options) {
     var bytes = new ByteArrayOutputStream();
     var writer = note == null ? new BackupWriter(bytes, ZXID) : new BackupWriter(bytes, ZXID, note);
     long mtime = lastChange.toEpochMilli();
@@ -165,8 +297,8 @@ class RecoveryTest {
     writer.add(
         new Item.Node("/a", null, List.of(), 0, Lifespan.UNLIMITED, 1, 1, 1, 1, mtime, 0, 0, 0, 0));
     writer.finish();
-    return CommandLine.populateCommand(new Recovery(directory), options)
-        .plan(new BackupReader(new ByteArrayInputStream(bytes.toByteArray())), directory, NOW)
-        .leap();
+    return CommandLine.populateCommand(new Recovery(directory, directory), options)
+        .plan(
+            new BackupReader(new ByteArrayInputStream(bytes.toByteArray())), directory, USUAL, NOW);
   }
 }

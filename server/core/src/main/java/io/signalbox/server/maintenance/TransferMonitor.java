@@ -1,6 +1,7 @@
 package io.signalbox.server.maintenance;
 
 import io.signalbox.server.clock.StoreClock;
+import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.schema.BackupChangeLog;
 import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.ImportLock;
@@ -8,6 +9,7 @@ import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.txn.StoreContext;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -28,7 +30,8 @@ public final class TransferMonitor {
       boolean locked,
       long backupLease,
       Optional<StandbyTable.State> standby,
-      boolean isEmbargoOver) {}
+      boolean isEmbargoOver,
+      boolean isTimeoutUnknown) {}
 
   private final StoreContext context;
   private final StoreClock clock;
@@ -63,12 +66,25 @@ public final class TransferMonitor {
         !importLock.admitsClients(context.settings().migration().awaitImport()),
         view.get(context.tables().changeLog().lease()),
         importLock.isLocked() ? StandbyTable.state(view) : Optional.empty(),
-        context.tail().hasEmbargo() && Failover.isEmbargoOver(view));
+        context.tail().hasEmbargo() && Failover.isEmbargoOver(view),
+        isTimeoutUnknown(view));
+  }
+
+  /** After a loss, locks wait for the longest timeout, so a backup must know of an unusual one. */
+  private boolean isTimeoutUnknown(ReadView view) {
+    Duration longest = context.settings().maxSessionTimeout();
+    return longest.compareTo(ServerSettings.DEFAULTS.maxSessionTimeout()) > 0
+        && longest.toMillis() > Failover.longestTimeoutMillis(view);
   }
 
   private void act(Observation observation) {
     looking = false;
     stream.noteOwnState(observation.standby);
+    if (observation.isTimeoutUnknown) {
+      TransactionBuilder note = new TransactionBuilder();
+      Failover.noteLongestTimeout((int) context.settings().maxSessionTimeout().toMillis(), note);
+      context.store().commit(note.toTransaction(observation.version, 1), _ -> {});
+    }
     if (observation.isEmbargoOver) {
       TransactionBuilder lift = new TransactionBuilder();
       Failover.liftEmbargo(lift);

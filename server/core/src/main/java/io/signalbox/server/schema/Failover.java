@@ -87,8 +87,8 @@ public final class Failover {
   }
 
   /**
-   * The longest session timeout that any server has granted while there was a standby, or zero. It
-   * may miss.
+   * The longest session timeout that any server has granted while there was a standby, or that is
+   * longer than usual, or else zero. It may miss.
    */
   public static int longestTimeoutMillis(ReadView view) {
     return view.get(RangeRead.valueOf(LONGEST_TIMEOUT))
@@ -140,6 +140,13 @@ public final class Failover {
   /** It may miss. */
   public static boolean hasEmbargo(ReadView view) {
     return embargo(view.get(ChangeStream.markers())).isPresent();
+  }
+
+  /** The whole length of the embargo, or zero if there is none. It may miss. */
+  public static int embargoMillis(ReadView view) {
+    return embargo(view.get(ChangeStream.markers())).stream()
+        .mapToInt(session -> view.get(view.tables().sessions().state(session)).timeoutMillis())
+        .sum();
   }
 
   /** Whether there is one whose session has expired. It may miss. */

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.random.RandomGenerator;
 
 /**
  * A session's passwords. A client takes its password from each answer to a handshake, so each
@@ -21,7 +22,21 @@ public final class Passwords {
   /** A derived password names its connection in so many bytes, and the rest sign that name. */
   private static final int NAME_BYTES = 4;
 
+  /** Begins a password that no client is told. The rest is random. */
+  private static final byte[] WITHHELD = {0, 'n', 'o', 'n', 'e'};
+
   private Passwords() {}
+
+  /** A secret for a session that is taken from its client, and left to expire. */
+  public static byte[] withheld(RandomGenerator random) {
+    byte[] password = new byte[BYTES];
+    random.nextBytes(password);
+    return ByteBuffer.wrap(password).put(WITHHELD).array();
+  }
+
+  public static boolean isWithheld(byte[] password) {
+    return Arrays.equals(Arrays.copyOf(password, WITHHELD.length), WITHHELD);
+  }
 
   public static byte[] current(byte[] stored) {
     return Arrays.copyOf(stored, BYTES);

@@ -74,6 +74,11 @@ public final class Quotas {
         : Optional.of(path);
   }
 
+  /** Has servers drop their copies of a list that the same transaction clears. */
+  public void forget(TransactionBuilder into) {
+    into.add(new Mutation.Clear(marker));
+  }
+
   /**
    * The versionstamp of the last change to the list, from the markers of the {@link
    * PersistentWatchRegistry#log}.

@@ -1,7 +1,7 @@
 package io.signalbox.server.tenants;
 
-import io.signalbox.protocol.Handshake;
 import io.signalbox.server.audit.AuditEvent;
+import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.schema.Sessions;
@@ -56,9 +56,7 @@ public final class Eviction implements UnitOfWork {
   }
 
   public static byte[] unknownPassword(RandomGenerator random) {
-    byte[] password = new byte[Handshake.PASSWORD_BYTES];
-    random.nextBytes(password);
-    return password;
+    return Passwords.withheld(random);
   }
 
   /** Evicts a session that the read view shows to be live. */

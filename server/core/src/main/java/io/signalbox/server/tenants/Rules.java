@@ -17,7 +17,11 @@ public record Rules(List<Rule> all) {
 
   /** It may miss. */
   public static Rules in(ReadView view) {
-    return new Rules(Fields.decode(view.get(RuleTable.rules()), Rules::read));
+    return decode(view.get(RuleTable.rules()));
+  }
+
+  public static Rules decode(byte[] bytes) {
+    return new Rules(Fields.decode(bytes, Rules::read));
   }
 
   public List<Rule.Limit> limits() {

@@ -1,6 +1,9 @@
 package io.signalbox.server.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.signalbox.server.schema.Ancestry;
+import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StoredFormat;
 import java.nio.ByteBuffer;
@@ -11,10 +14,49 @@ import java.util.Optional;
  * What a backup says of its own making, from 0.4 on.
  *
  * @param begun by the clock of the machine that took it
- * @param sawServers whether a server ran meanwhile or a standby had taken over, and may serve on
+ * @param sawServers whether a server ran meanwhile or another cluster had taken over, and may serve
+ *     on
+ * @param longestTimeoutMillis that its cluster grants a session, or zero if that is not known
+ * @param source absent from an archive's base, and from a backup of 0.4
  */
-public record BackupNote(Instant begun, boolean sawServers, Ancestry ancestry) {
+public record BackupNote(
+    Instant begun,
+    boolean sawServers,
+    Ancestry ancestry,
+    int longestTimeoutMillis,
+    Optional<Source> source) {
+  /** All that 0.4 wrote, and reads. */
   static final int BYTES = Long.BYTES + 1 + Ancestry.BYTES;
+
+  /**
+   * What a planned move needs to know of the store.
+   *
+   * @param location the settings that lead to it
+   * @param move the id under which this backup stopped it, or zero
+   * @param lastSign as in {@link Move.Standing}
+   * @param mayHaveServers likewise
+   * @param embargoMillis as {@link Failover#embargoMillis}
+   */
+  public record Source(
+      String location, long move, long lastSign, boolean mayHaveServers, int embargoMillis) {
+    private byte[] encode() {
+      byte[] text = location.getBytes(UTF_8);
+      ByteBuffer out = ByteBuffer.allocate(2 * Integer.BYTES + text.length + 2 * Long.BYTES + 1);
+      out.putInt(text.length).put(text).putLong(move).putLong(lastSign);
+      return out.put((byte) (mayHaveServers ? 1 : 0)).putInt(embargoMillis).array();
+    }
+
+    private static Source decode(ByteBuffer in) {
+      byte[] text = new byte[in.getInt()];
+      in.get(text);
+      return new Source(
+          new String(text, UTF_8), in.getLong(), in.getLong(), in.get() != 0, in.getInt());
+    }
+  }
+
+  public BackupNote(Instant begun, boolean sawServers, Ancestry ancestry) {
+    this(begun, sawServers, ancestry, 0, Optional.empty());
+  }
 
   private record Seen(long version, Optional<Ancestry> stored) {
     static Seen in(ReadView view) {
@@ -40,12 +82,20 @@ public record BackupNote(Instant begun, boolean sawServers, Ancestry ancestry) {
   }
 
   static BackupNote decode(ByteBuffer in) {
-    return new BackupNote(Instant.ofEpochMilli(in.getLong()), in.get() != 0, Ancestry.decode(in));
+    Instant begun = Instant.ofEpochMilli(in.getLong());
+    boolean sawServers = in.get() != 0;
+    Ancestry ancestry = Ancestry.decodeWhole(in);
+    int longestTimeoutMillis = in.hasRemaining() ? in.getInt() : 0;
+    Optional<Source> source = in.hasRemaining() ? Optional.of(Source.decode(in)) : Optional.empty();
+    return new BackupNote(begun, sawServers, ancestry, longestTimeoutMillis, source);
   }
 
   ByteBuffer appendTo(ByteBuffer block) {
-    ByteBuffer out = ByteBuffer.allocate(block.remaining() + BYTES).put(block);
+    byte[] past = ancestry.encodeWhole();
+    byte[] store = source.map(Source::encode).orElse(new byte[0]);
+    ByteBuffer out =
+        ByteBuffer.allocate(block.remaining() + BYTES + past.length + store.length).put(block);
     out.putLong(begun.toEpochMilli()).put((byte) (sawServers ? 1 : 0));
-    return out.put(ancestry.encode()).flip();
+    return out.put(past).putInt(longestTimeoutMillis).put(store).flip();
   }
 }

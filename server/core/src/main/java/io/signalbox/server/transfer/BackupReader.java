@@ -3,6 +3,7 @@ package io.signalbox.server.transfer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.signalbox.protocol.Call;
+import io.signalbox.server.schema.NameOffsets;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -28,6 +29,7 @@ public final class BackupReader implements Iterator<Item> {
   private final CRC32C checksum = new CRC32C();
   private final long zxid;
   private final Optional<BackupNote> note;
+  private final NameOffsets nameOffsets;
   private long offset = BackupWriter.FORMAT.length();
   private ByteBuffer next;
 
@@ -53,6 +55,7 @@ public final class BackupReader implements Iterator<Item> {
         rest.remaining() < BackupNote.BYTES
             ? Optional.empty()
             : Optional.of(BackupNote.decode(rest));
+    nameOffsets = note.map(it -> it.ancestry().nameOffsets()).orElse(NameOffsets.NONE);
   }
 
   /** Absent from a backup of 0.3 or before. */
@@ -77,7 +80,7 @@ public final class BackupReader implements Iterator<Item> {
     }
     Item item = decode(next);
     next = readBlock();
-    return item;
+    return Leap.removeOffset(item, nameOffsets);
   }
 
   private Item decode(ByteBuffer block) {

@@ -2,6 +2,7 @@ package io.signalbox.server.transfer;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.signalbox.server.schema.NameOffsets;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * covers all the blocks so far, so none can be lost, repeated or moved unnoticed.
  *
  * <p>A {@link BackupNote} follows the first item in its block, where earlier versions pass over it.
+ * Each counter includes its {@linkplain NameOffsets offset}, so that names go on from there without
+ * the note.
  */
 public final class BackupWriter {
   static final String FORMAT = "Signalbox backup, format 1\n";
@@ -25,12 +28,15 @@ public final class BackupWriter {
   private final DataOutputStream out;
   private final CRC32C checksum = new CRC32C();
 
+  private NameOffsets offsets = NameOffsets.NONE;
+
   /** Null once it has been written. */
   private @Nullable BackupNote note;
 
   public BackupWriter(OutputStream stream, long zxid, BackupNote note) {
     this(stream, zxid);
     this.note = note;
+    this.offsets = note.ancestry().nameOffsets();
   }
 
   public BackupWriter(OutputStream stream, long zxid) {
@@ -44,7 +50,7 @@ public final class BackupWriter {
   }
 
   public void add(Item item) {
-    ByteBuffer block = ItemFormat.encode(item);
+    ByteBuffer block = ItemFormat.encode(Leap.addOffset(item, offsets));
     writeBlock(note == null ? block : note.appendTo(block));
     note = null;
   }

@@ -6,11 +6,14 @@ import io.signalbox.contract.Limits;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.RuleTable;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.tenants.Rule;
+import io.signalbox.server.tenants.Rules;
 import io.signalbox.server.tree.TreeTransaction;
 import java.util.Collection;
 import java.util.HashMap;
@@ -45,7 +48,7 @@ public final class BulkLoad {
 
   private static final int SESSION_BYTES = 128;
 
-  private record Ending(ImportLock.State importLock, long lastOrder) {}
+  private record Ending(ImportLock.State importLock, long lastOrder, Rules ordered) {}
 
   private record Turn(ImportLock.State importLock, long batches) {}
 
@@ -104,7 +107,10 @@ public final class BulkLoad {
                 () -> access.skipPast(zxid, () -> write(items, done))));
   }
 
-  /** The same in a store that has just been emptied, and locked under this load's id. */
+  /**
+   * The same in a store that has just been emptied, and locked under this load's id. The rules are
+   * left to the caller.
+   */
   CompletableFuture<Void> fillLocked(Iterator<Item> items) {
     return step(done -> access.skipPast(expected.zxid(), () -> write(items, done)));
   }
@@ -150,7 +156,12 @@ public final class BulkLoad {
     new BatchedWrite<>(
             items,
             BulkLoad::weightBytes,
-            (item, into) -> Items.write(ItemChange.adding(item), tables, quotas, into),
+            (item, into) -> {
+              // The next load would not clear the rules, so they come with the last transaction.
+              if (!(item instanceof Item.Rules)) {
+                Items.write(ItemChange.adding(item), tables, quotas, into);
+              }
+            },
             count -> progress.accept(new Progress("Writing", count, expected.size())))
         .start(() -> access.refresh(() -> verify(() -> countQuotas(done))));
   }
@@ -196,9 +207,7 @@ public final class BulkLoad {
               progress.accept(new Progress("Verifying", found.size(), expected.size()));
             });
     scan.addTree();
-    if (expected.hasRules()) {
-      scan.add(new ItemId.Rules());
-    }
+    expected.rules().ifPresent(found::add);
     expected.sessions().forEach(session -> scan.add(new ItemId.Session(session.id())));
     scan.run(
         () -> {
@@ -250,7 +259,11 @@ public final class BulkLoad {
 
   private void releaseLock(Runnable done) {
     access.transact(
-        view -> new Ending(view.get(tables.importLock().state()), view.get(RuleTable.lastOrder())),
+        view ->
+            new Ending(
+                view.get(tables.importLock().state()),
+                view.get(RuleTable.lastOrder()),
+                Rules.in(view)),
         ending -> {
           ImportLock.State importLock = ending.importLock;
           TransactionBuilder builder = new TransactionBuilder();
@@ -259,7 +272,11 @@ public final class BulkLoad {
             tables.importLock().open(expected.zxid(), isRestore, builder);
             tables.storeTime().writeSource(expected.lastMillis(), builder);
             expected.ancestry().ifPresent(it -> it.write(builder));
-            if (expected.hasRules()) {
+            if (expected.embargoMillis() > 0) {
+              Failover.imposeEmbargo(id, expected.embargoMillis(), tables, builder);
+            }
+            if (expected.rules().orElse(null) instanceof Item.Rules loaded) {
+              RuleTable.writeRules(merge(loaded, ending.ordered), builder);
               RuleTable.announce(ending.lastOrder + 1, builder);
             }
           }
@@ -269,6 +286,20 @@ public final class BulkLoad {
           outcome.complete(null);
           done.run();
         });
+  }
+
+  /** What an operator has ordered on this store counts for more than what is loaded. */
+  private static byte[] merge(Item.Rules loaded, Rules ordered) {
+    Rules all = Rules.decode(loaded.bytes());
+    for (Rule rule : ordered.all()) {
+      all = all.with(rule);
+    }
+    byte[] bytes = all.encode();
+    if (bytes.length > Limits.MAX_VALUE_BYTES) {
+      throw new TransferFailure(
+          "there is no room for the limits and bans of both this store and the backup: remove this store's, and restore again");
+    }
+    return bytes;
   }
 
   private void requireOwn(ImportLock.State importLock, TransactionBuilder builder) {

@@ -34,7 +34,8 @@ public final class Inventory {
   private long lastSetZxid;
   private long lastSetMillis;
   private long sourceMillis;
-  private boolean hasRules;
+  private int embargoMillis;
+  private Optional<Item.Rules> rules = Optional.empty();
   private Optional<Ancestry> ancestry = Optional.empty();
 
   /** An empty one, for items that show the moment of this zxid. */
@@ -64,6 +65,15 @@ public final class Inventory {
     ancestry = Optional.of(noted);
   }
 
+  /** Notes for how long the source's clients may trust locks that the items lack. */
+  public void noteEmbargo(int millis) {
+    embargoMillis = millis;
+  }
+
+  int embargoMillis() {
+    return embargoMillis;
+  }
+
   Optional<Ancestry> ancestry() {
     return ancestry;
   }
@@ -78,7 +88,7 @@ public final class Inventory {
     switch (item) {
       case Item.Node node -> addNode(node);
       case Item.Session session -> addSession(session);
-      case Item.Rules _ -> hasRules = true;
+      case Item.Rules all -> rules = Optional.of(all);
     }
     sumOfHashes += hash(item);
   }
@@ -112,8 +122,8 @@ public final class Inventory {
     return nodes + sessions.size();
   }
 
-  boolean hasRules() {
-    return hasRules;
+  Optional<Item.Rules> rules() {
+    return rules;
   }
 
   Collection<Item.Session> sessions() {
@@ -129,7 +139,7 @@ public final class Inventory {
     }
   }
 
-  boolean matches(Inventory other) {
+  public boolean matches(Inventory other) {
     return size() == other.size() && sumOfHashes == other.sumOfHashes;
   }
 
@@ -144,7 +154,7 @@ public final class Inventory {
         }
       }
       case Item.Session session -> sessions.remove(session.id());
-      case Item.Rules _ -> hasRules = false;
+      case Item.Rules _ -> rules = Optional.empty();
     }
     sumOfHashes -= hash(item);
   }

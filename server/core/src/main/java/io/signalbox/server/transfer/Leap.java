@@ -88,6 +88,22 @@ public record Leap(long aboveZxid, long counterMargin) {
         : item;
   }
 
+  /** The item for a reader that knows no offsets: its counter is its next sequential name. */
+  public static Item addOffset(Item item, NameOffsets offsets) {
+    return offset(item, offsets, 1);
+  }
+
+  /** Undoes {@link #addOffset}. */
+  public static Item removeOffset(Item item, NameOffsets offsets) {
+    return offset(item, offsets, -1);
+  }
+
+  private static Item offset(Item item, NameOffsets offsets, int sign) {
+    return !offsets.steps().isEmpty() && item instanceof Item.Node node && mayBeRaised(node)
+        ? node.withChildrenCreated(node.childrenCreated() + sign * offsets.of(node.czxid()))
+        : item;
+  }
+
   /** By how much it raises the counter of a node. */
   public long stepAt(String path, Node node) {
     long counter = node.children().created();

@@ -2,8 +2,10 @@ package io.signalbox.server.transfer;
 
 import static java.util.Comparator.comparingLong;
 
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Nodes;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
@@ -11,12 +13,12 @@ import java.util.Set;
 
 /**
  * Tells whether a backup shows a later state of the tree that an earlier one shows, and so may take
- * its place. It goes by the nodes themselves, which works for backups of any version, and across a
- * restore or a move to another store.
+ * its place. Their {@link Ancestry} decides that.
  *
- * <p>Two samples of the earlier backup are kept. Its oldest persistent nodes are the likeliest to
- * be there still, unless the store is empty or another. Its most lately changed nodes are those
- * that a store which has lost writes will have in an older state.
+ * <p>The nodes must agree, since a backup of 0.3 has no ancestry, and a store that is put on an old
+ * disk begins no branch. Two samples of the earlier backup are kept. Its oldest persistent nodes
+ * are the likeliest to be there still, unless the store is empty or another. Its most lately
+ * changed nodes are those that a store which has lost writes will have in an older state.
  */
 public final class Lineage {
   private static final int SAMPLE_NODES = 10_000;
@@ -49,18 +51,22 @@ public final class Lineage {
   private final long earlierZxid;
   private final Map<String, Mark> oldest = new HashMap<>();
   private final Map<String, Mark> latest = new HashMap<>();
+  private final Optional<Ancestry> earlierAncestry;
+  private long lastChange;
   private boolean hasSurvivor;
   private Optional<String> setBack = Optional.empty();
 
   /** Reads the earlier backup as far as it is sound. */
   public Lineage(BackupReader earlier) {
     earlierZxid = earlier.zxid();
+    earlierAncestry = earlier.note().map(BackupNote::ancestry);
     var byAge = new PriorityQueue<>(comparingLong(Mark::czxid).reversed());
     var byChange = new PriorityQueue<>(comparingLong(Mark::changed));
     try {
       while (earlier.hasNext()) {
         if (earlier.next() instanceof Item.Node node) {
           Mark mark = Mark.of(node);
+          lastChange = Math.max(lastChange, mark.changed);
           if (mark.changed > 0) {
             sample(mark, byChange);
           }
@@ -71,6 +77,7 @@ public final class Lineage {
       }
     } catch (TransferFailure _) {
       // A damaged backup of the same store should be replaced, and its sound part tells which.
+      lastChange = earlierZxid;
     }
     byAge.forEach(mark -> oldest.put(mark.path, mark));
     byChange.forEach(mark -> latest.put(mark.path, mark));
@@ -90,15 +97,43 @@ public final class Lineage {
     }
   }
 
-  /** Why the later backup, of this zxid, does not follow from the earlier, unless it does. */
-  public Optional<String> objection(long zxid) {
+  /**
+   * Why the later backup, of this branch and zxid, does not follow from the earlier, unless it
+   * does.
+   *
+   * @param loadedZxid that of its store's last load
+   */
+  public Optional<String> objection(Ancestry ancestry, long zxid, long loadedZxid) {
     if (!oldest.isEmpty() && !hasSurvivor) {
       return Optional.of("this store has none of its persistent nodes, so it is empty or another");
-    } else if (!latest.isEmpty() && zxid < earlierZxid) {
+    } else if (zxid < lastChange) {
       return Optional.of(
           "it is as of zxid 0x%x, and this store is only at 0x%x".formatted(earlierZxid, zxid));
     }
-    return setBack.map(path -> "it has changes to %.200s that this store lacks".formatted(path));
+    return setBack
+        .map(path -> "it has changes to %.200s that this store lacks".formatted(path))
+        .or(
+            () ->
+                Optional.of(
+                        "this store's history does not pass through it, as after the restore of an older backup")
+                    .filter(_ -> lastChange > 0 && !descends(ancestry, zxid, loadedZxid)));
+  }
+
+  private boolean descends(Ancestry later, long zxid, long loadedZxid) {
+    Ancestry earlier = earlierAncestry.orElse(null);
+    if (earlier == null) {
+      // A restore skips from what it loads to where its branch begins.
+      return earlierZxid <= loadedZxid || (earlierZxid > later.branch() && earlierZxid <= zxid);
+    } else if (later.forks().isEmpty()
+        && later.tree() == earlier.tree()
+        && earlierZxid <= loadedZxid) {
+      // Signalbox 0.4 restored it, and kept only that zxid.
+      return true;
+    }
+    // The zxids of a store that has handed over go on rising, though nothing changes there.
+    List<Ancestry.Fork> forks = later.forksSince(earlier);
+    boolean handedOver = !forks.isEmpty() && forks.getLast().cause() != Ancestry.Cause.LOSS;
+    return later.descendsFrom(zxid, earlier, handedOver ? lastChange : earlierZxid);
   }
 
   private static void sample(Mark mark, PriorityQueue<Mark> kept) {

@@ -74,6 +74,7 @@ public record Occupancy(
     }
     tables.importLock().dependOn(into);
     ChangeStream.turnOff(into);
+    tables.quotas().forget(into);
     tables.importLock().emptyAndLock(loader, zxid, into);
   }
 

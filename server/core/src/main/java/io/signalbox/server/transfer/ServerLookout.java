@@ -66,7 +66,7 @@ public final class ServerLookout {
     access.refresh(() -> access.look(view -> view.get(view.tables().expiry().membership()), then));
   }
 
-  private static long lastSign(Membership membership) {
+  static long lastSign(Membership membership) {
     return Math.max(
         Arrays.stream(membership.claims()).max().orElse(0),
         membership.ticks().stream().mapToLong(LastTick::versionstamp).max().orElse(0));

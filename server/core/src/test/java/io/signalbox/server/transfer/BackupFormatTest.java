@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Lifespan;
+import io.signalbox.server.schema.NameOffsets;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
@@ -105,6 +107,26 @@ class BackupFormatTest {
     assertThat(new BackupReader(new ByteArrayInputStream(file)).note()).isEmpty();
     assertThat(noted).startsWith(Arrays.copyOf(file, BackupWriter.FORMAT.length() + 16));
     assertThat(write(read(noted))).isEqualTo(file);
+  }
+
+  @Test
+  void aCounterHasItsOffsetInTheFileButNotOnceItIsRead() {
+    Ancestry ancestry =
+        new Ancestry(3, 4, 2027, 5)
+            .forked(6, Ancestry.Cause.LOSS, 7, 8, Instant.EPOCH)
+            .with(NameOffsets.NONE.skipping(0x5151_5100, NameOffsets.EVERY_PARENT));
+    var source = new BackupNote.Source("store.nodes=a:1", 9, 10, true, 11);
+    var note = new BackupNote(Instant.EPOCH, false, ancestry, 12, Optional.of(source));
+    var node = new Item.Node("/", null, ACL, 0, Lifespan.UNLIMITED, 1, 1, 1, 1, 1, 0, 0, 0x51, 0);
+    var bytes = new ByteArrayOutputStream();
+    BackupWriter writer = new BackupWriter(bytes, 77, note);
+    writer.add(node);
+    writer.finish();
+
+    assertThat(bytes.toByteArray()).containsSequence(0x51, 0x51, 0x51, 0x51);
+    assertThat(read(bytes.toByteArray())).containsExactly(node);
+    assertThat(new BackupReader(new ByteArrayInputStream(bytes.toByteArray())).note())
+        .contains(note);
   }
 
   private static byte[] write(List<Item> items) {

@@ -2,6 +2,7 @@ package io.signalbox.system.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
+import static org.apache.zookeeper.CreateMode.EPHEMERAL;
 import static org.apache.zookeeper.CreateMode.PERSISTENT_SEQUENTIAL;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -136,6 +137,39 @@ class BackupAndRestoreTest {
     }
   }
 
+  @Test
+  void noOldSessionResumesAndNoLockIsGivenWhileALostOneMayBeTrusted() throws Exception {
+    Path file = directory.resolve("backup");
+    long session;
+    byte[] password;
+    Ticket last;
+    try (var lost = LocalCluster.up(directory.resolve("lost"), 1, 1, "session.max-timeout=15s");
+        ZooKeeper holder = Clients.connect(lost.connectString())) {
+      session = holder.getSessionId();
+      password = holder.getSessionPasswd();
+      Launcher.run("backup", "--dir", lost.directory(), file).orThrow();
+      Clients.create(lost.connectString(), "/queue");
+      last = drawTickets(lost).getLast();
+    }
+
+    try (LocalCluster cluster = LocalCluster.up(directory.resolve("new"), 1, 1)) {
+      long lostNanos = System.nanoTime();
+      Launcher.run("restore", "--dir", cluster.directory(), file).orThrow();
+
+      String servers = cluster.connectString();
+      try (var holder = new ZooKeeper(servers, 15_000, _ -> {}, session, password);
+          ZooKeeper next = Clients.connect(servers, 40_000)) {
+        Eventually.holds(() -> assertThat(holder.getState().isAlive()).isFalse());
+        assertThat(next.exists("/queue", false)).isNull();
+        Clients.create(servers, "/queue");
+        assertThat(drawTickets(cluster).getFirst().name).isGreaterThan(last.name);
+        next.create("/lock", null, OPEN_ACL_UNSAFE, EPHEMERAL);
+        assertThat(Duration.ofNanos(System.nanoTime() - lostNanos))
+            .isGreaterThan(Duration.ofSeconds(15));
+      }
+    }
+  }
+
   private record Ticket(String name, long czxid) {}
 
   private static List<Ticket> drawTickets(LocalCluster cluster) throws Exception {
@@ -199,7 +233,7 @@ class BackupAndRestoreTest {
     }
   }
 
-  private static void checkRefused(Launcher.Result result, String reason) {
+  static void checkRefused(Launcher.Result result, String reason) {
     assertThat(result.status()).isEqualTo(1);
     assertThat(result.output()).contains(reason).doesNotContain("\tat ");
   }

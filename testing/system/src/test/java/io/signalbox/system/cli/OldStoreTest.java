@@ -1,0 +1,101 @@
+package io.signalbox.system.cli;
+
+import static io.signalbox.system.cli.BackupAndRestoreTest.checkRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.system.Eventually;
+import io.signalbox.system.Launcher;
+import io.signalbox.system.LocalCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An export or a planned move leaves the old store stopped, whatever its servers do. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class OldStoreTest {
+  @TempDir Path directory;
+  private LocalCluster old;
+  private Path file;
+
+  @BeforeEach
+  void start() throws Exception {
+    old = LocalCluster.up(directory.resolve("old"), 1, 1);
+    file = directory.resolve("backup");
+    Clients.create(old.connectString(), "/routes");
+  }
+
+  @AfterEach
+  void stop() {
+    old.close();
+  }
+
+  @Test
+  void aPausedServerServesNobodyAfterAnExportUntilTheStoreIsReopened() throws Exception {
+    old.pause("server-1");
+    Launcher.run("export", "--dir", old.directory(), directory.resolve("zookeeper")).orThrow();
+    checkThatTheServerEndsAsItWakes();
+
+    Launcher.run("reopen", "--dir", old.directory()).orThrow();
+
+    Eventually.holds(() -> old.start("server-1"));
+    assertThat(Clients.exists(old.connectString(), "/routes")).isTrue();
+  }
+
+  @Test
+  void aBackupThatStopsTheStoreCanBeRestoredWhereThatIsOutOfReach() throws Exception {
+    checkRefused(
+        Launcher.run("backup", "--planned-move", "--dir", old.directory(), file), "is running");
+    old.pause("server-1");
+    Launcher.run("backup", "--planned-move", "--dir", old.directory(), file).orThrow();
+    checkThatTheServerEndsAsItWakes();
+
+    try (LocalCluster next = LocalCluster.up(directory.resolve("new"), 1, 1)) {
+      old.kill("store-1");
+      move(next).orThrow();
+      assertThat(Clients.exists(next.connectString(), "/routes")).isTrue();
+    }
+  }
+
+  @Test
+  void afterAPlainBackupTheRestoreMustStopTheStore() throws Exception {
+    old.pause("server-1");
+    Launcher.run("backup", "--dir", old.directory(), file).orThrow();
+
+    try (LocalCluster next = LocalCluster.up(directory.resolve("new"), 1, 1)) {
+      old.pause("store-1");
+      checkRefused(move(next), "may only be paused");
+      old.resume("store-1");
+      Path hourly = directory.resolve("hourly");
+      Launcher.run("backup", "--dir", old.directory(), hourly).orThrow();
+
+      assertThat(move(next).orThrow()).contains("The old store is stopped");
+      checkThatTheServerEndsAsItWakes();
+      Launcher.run("backup", "--dir", next.directory(), hourly).orThrow();
+    }
+  }
+
+  @Test
+  void itIsRefusedIfTheOldClusterHasServedSinceAndThatServesOn() throws Exception {
+    old.stop("server-1");
+    Launcher.run("backup", "--dir", old.directory(), file).orThrow();
+    old.start("server-1");
+    Clients.create(old.connectString(), "/later");
+
+    try (LocalCluster next = LocalCluster.up(directory.resolve("new"), 1, 1)) {
+      checkRefused(move(next), "a server has run");
+    }
+    assertThat(Clients.exists(old.connectString(), "/later")).isTrue();
+  }
+
+  private Launcher.Result move(LocalCluster to) {
+    return Launcher.run("restore", "--planned-move", "--dir", to.directory(), file);
+  }
+
+  private void checkThatTheServerEndsAsItWakes() throws Exception {
+    old.resume("server-1");
+    Eventually.holds(() -> assertThat(old.log("server-1")).contains("signalbox reopen"));
+  }
+}
