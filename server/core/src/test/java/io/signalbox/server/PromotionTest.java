@@ -342,6 +342,19 @@ class PromotionTest {
         .hasMessageContaining("stopped for good");
   }
 
+  @Test
+  void bansComeWithTheBase() {
+    regions = new Regions(2);
+    new Controls(regions.far(), "ada", regions.clock, regions.primary.simulation.random())
+        .ban(new Subject(Subject.Kind.ADDRESS, "10.0.0.7"), Duration.ofHours(1));
+    regions.start().standby.step();
+    losePrimary(Duration.ZERO);
+    regions.second.runFor(ofSeconds(3));
+
+    assertThat(regions.admits("10.0.0.7")).isFalse();
+    assertThat(regions.admits("10.0.0.8")).isTrue();
+  }
+
   /** A new quota on a deep subtree takes too long to count while the standby follows. */
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "40, false", "40, true"})

@@ -31,6 +31,7 @@ import io.signalbox.server.transfer.Progress;
 import io.signalbox.server.transfer.TransferFailure;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -405,6 +406,7 @@ public final class Standby {
       Set<Long> owners = new LinkedHashSet<>();
       Map<Long, Integer> timeouts = new HashMap<>();
       long lastChangeMillis = 0;
+      List<Item.Rules> rules = new ArrayList<>();
       for (Item item : base) {
         if (item instanceof Item.Session session) {
           timeouts.put(session.id(), session.timeoutMillis());
@@ -414,6 +416,8 @@ public final class Standby {
         if (item instanceof Item.Node node) {
           owners.add(node.owner());
           lastChangeMillis = Math.max(lastChangeMillis, Math.min(begunMillis, node.mtime()));
+        } else if (item instanceof Item.Rules found) {
+          rules.add(found);
         }
       }
       owners.remove(0L);
@@ -432,7 +436,7 @@ public final class Standby {
           (now, into) -> {
             if (now.importLock().loader() == old.loader()) {
               now.emptyAndLock(loader, base.zxid(), store.tables(), into);
-              RuleTable.writeRules(new byte[0], into);
+              RuleTable.writeRules(rules.isEmpty() ? new byte[0] : rules.getFirst().bytes(), into);
               StandbyTable.writeAncestry(source.ancestry(), into);
               StandbyTable.write(state, into);
             } else if (now.importLock().loader() != loader) {
