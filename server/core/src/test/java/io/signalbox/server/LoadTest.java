@@ -258,6 +258,20 @@ class LoadTest {
     assertThat(resume(owner).connect(0)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20})
+  void evenIfTheLoadIsPausedJustBeforeItsEnd(int seconds) {
+    Copy.Loading loading = pausedAt("Starting sessions");
+    rig.runFor(Duration.ofSeconds(seconds));
+    loading.process.resume();
+    complete(loading.outcome);
+
+    rig.runFor(Duration.ofSeconds(10));
+    assertThat(rig.count("sessions.expired")).isZero();
+    rig.runFor(Duration.ofSeconds(3));
+    assertThat(rig.count("sessions.expired")).isPositive();
+  }
+
   @Test
   void aClientThatHasSeenMoreThanTheCopyHoldsIsToldThatItHasExpired() {
     owner.must(create("/another-lock", EPHEMERAL));

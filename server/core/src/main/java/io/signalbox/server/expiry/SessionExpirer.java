@@ -247,7 +247,7 @@ final class SessionExpirer {
     }
 
     private List<Heartbeat> scan(ReadView view) {
-      return view.get(expiry.slice(number));
+      return LoadedSessions.aging(view.get(expiry.slice(number)), view);
     }
 
     private void remember(List<Heartbeat> heartbeats, long version) {

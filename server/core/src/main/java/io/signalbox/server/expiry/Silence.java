@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.signalbox.server.clock.StoreClock;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
+import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.tree.TreeTransaction;
 import java.time.Duration;
@@ -57,6 +58,9 @@ final class Silence implements SessionTermination.Cause {
     ExpiryIndex expiry = txn.tables().expiry();
     expiry.dependOnHeartbeat(session, state.epoch(), txn.builder());
     List<Heartbeat> last = txn.view().get(expiry.heartbeat(session));
+    if (state.epoch() == ImportLock.State.LOADED_EPOCH) {
+      last = LoadedSessions.aging(last, txn.view());
+    }
     if (last.isEmpty()) {
       return false;
     }

@@ -126,6 +126,15 @@ public final class ExpiryIndex {
       return new Heartbeat(session, versionstamp, state.timeoutMillis(), received, counted);
     }
 
+    /** The same, as it counts if no client could come before the versionstamp. */
+    public Heartbeat notBefore(long opened) {
+      if (versionstamp >= opened || timeoutMillis <= 0) {
+        return this;
+      }
+      List<Beat> atOpening = List.of(new Beat(SHARED_ROW, opened, Optional.empty()));
+      return new Heartbeat(session, opened, timeoutMillis, received, atOpening);
+    }
+
     /** How long until it is due at most, given how old versions are at least. */
     public long nanosLeft(LongUnaryOperator nanosSince) {
       long leftNanos = Long.MIN_VALUE;
