@@ -28,7 +28,6 @@ import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.Member;
 import io.signalbox.server.session.Admission;
-import io.signalbox.server.session.LoadShedder;
 import io.signalbox.server.tenants.RuleKeeper;
 import io.signalbox.server.tenants.Seats;
 import io.signalbox.server.txn.StoreContext;
@@ -164,12 +163,11 @@ public final class Server {
             .listen(peering.listen, PeerFrames.MAX_BYTES, server.peerAcceptors)
             .address();
     Member self = new Member(id, new Address(peering.advertisedHost, bound.port()));
-    List<LoadShedder> shedders = server.admissions.stream().map(Admission::shedder).toList();
     var loadMonitor =
         new LoadMonitor(
             keeping.loop(),
             peering.network,
-            shedders,
+            server.admissions,
             () -> schedulers.stream().mapToLong(Scheduler::timesHeldBack).sum(),
             settings.rebalance());
     var roster = new RosterKeeper(keeping, peering.network, self, () -> server.admin().name());

@@ -4,6 +4,7 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.server.inspect.Peers;
 import io.signalbox.server.schema.Member;
+import io.signalbox.server.session.Standing;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,31 +12,34 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notices that a server is <i>isolated</i>: it has lost the store, and either another server has
- * not or it has lost most other servers too. Its clients' sessions are then aging, and they would
- * wait two thirds of their timeout before trying elsewhere. If most say that they have no store
- * either, clients are as well off where they are.
+ * Finds a server's {@link Standing}, by asking the other servers once it has lost the store. One
+ * server that has it is enough to expire every session. So only an answer from each of them shows
+ * that clients are as well off where they are.
  */
 final class IsolationDetector {
   private static final Logger LOG = LoggerFactory.getLogger(IsolationDetector.class);
 
   /** Longer than other servers go on saying that they serve, if they have lost the store too. */
-  private static final Duration SILENCE = Duration.ofSeconds(3);
+  private static final Duration SILENCE = Duration.ofMillis(2250);
+
+  /** A session with a short timeout cannot wait to learn that some server will never answer. */
+  private static final Duration TIME_TO_ANSWER = Duration.ofMillis(250);
 
   private static final Duration INTERVAL = Duration.ofMillis(500);
 
   /** After an outage of the whole store, servers find it again up to a second apart. */
-  private static final int CONFIRMATIONS = 3;
+  private static final int CONFIRMATIONS = 4;
 
   private final Loop loop;
   private final Network network;
-  private final Consumer<Boolean> listener;
+  private final Consumer<Standing> listener;
   private List<Member> peers = List.of();
   private long storeNanos;
+  private boolean hasHadStore;
   private int confirmations;
-  private boolean isolated;
+  private Standing standing = Standing.IN_DOUBT;
 
-  IsolationDetector(Loop loop, Network network, Consumer<Boolean> listener) {
+  IsolationDetector(Loop loop, Network network, Consumer<Standing> listener) {
     this.loop = loop;
     this.network = network;
     this.listener = listener;
@@ -46,14 +50,15 @@ final class IsolationDetector {
   void noteStore(List<Member> others) {
     peers = others;
     storeNanos = loop.nowNanos();
+    hasHadStore = true;
     confirmations = 0;
-    setIsolated(false);
+    set(Standing.IN_TOUCH);
   }
 
   /** The first look comes just as the silence is long enough. */
   void checkPeriodically() {
     Duration untilSilent = SILENCE.minusNanos(loop.nowNanos() - storeNanos);
-    if (!peers.isEmpty() && !untilSilent.isPositive()) {
+    if (hasHadStore && !untilSilent.isPositive()) {
       ask();
     }
     loop.schedule(untilSilent.isPositive() ? untilSilent : INTERVAL, this::checkPeriodically);
@@ -61,33 +66,42 @@ final class IsolationDetector {
 
   private void ask() {
     long lostNanos = storeNanos;
-    Peers.askIfAllAreOut(
+    Peers.ask(
         loop,
         network,
         peers,
-        allOut -> {
+        census -> {
           if (storeNanos == lostNanos) {
-            onAnswer(allOut);
+            onAnswers(census);
+          }
+        });
+    loop.schedule(
+        TIME_TO_ANSWER,
+        () -> {
+          if (storeNanos == lostNanos && standing == Standing.IN_TOUCH) {
+            set(Standing.IN_DOUBT);
           }
         });
   }
 
-  /** It stays isolated until it has the store again, since it can serve nobody till then. */
-  private void onAnswer(boolean allOut) {
-    if (allOut) {
+  private void onAnswers(Peers.Census census) {
+    if (standing == Standing.ISOLATED) {
+      // It stays so until it has the store again, since it can serve nobody till then.
+      return;
+    }
+    if (!census.anyServes() && 2 * (census.answered() + 1) > peers.size() + 1) {
       confirmations = 0;
+      set(census.answered() == peers.size() ? Standing.ALL_OUT : Standing.IN_DOUBT);
     } else if (++confirmations >= CONFIRMATIONS) {
-      setIsolated(true);
+      LOG.warn(
+          "Sending all clients on: this server has lost the store, and others seem not to have");
+      set(Standing.ISOLATED);
     }
   }
 
-  private void setIsolated(boolean now) {
-    if (now != isolated) {
-      isolated = now;
-      if (now) {
-        LOG.warn(
-            "Sending all clients on: this server has lost the store, and others seem not to have");
-      }
+  private void set(Standing now) {
+    if (now != standing) {
+      standing = now;
       listener.accept(now);
     }
   }

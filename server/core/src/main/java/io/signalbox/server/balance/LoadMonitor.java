@@ -6,6 +6,7 @@ import io.signalbox.server.expiry.Timekeeper;
 import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.schema.ExpiryIndex.LastTick;
 import io.signalbox.server.schema.ServerLoad;
+import io.signalbox.server.session.Admission;
 import io.signalbox.server.session.LoadShedder;
 import java.util.Arrays;
 import java.util.List;
@@ -30,15 +31,17 @@ public final class LoadMonitor implements Timekeeper.LoadExchange {
   public LoadMonitor(
       Loop loop,
       Network network,
-      List<LoadShedder> shedders,
+      List<Admission> admissions,
       LongSupplier backpressure,
       boolean rebalance) {
     this.loop = loop;
-    this.shedders = shedders;
+    this.shedders = admissions.stream().map(Admission::shedder).toList();
     this.backpressure = backpressure;
     this.reports = new LoadShedder.Report[shedders.size()];
     this.balancer = new Balancer(rebalance, loop.nowNanos());
-    this.isolationDetector = new IsolationDetector(loop, network, this::setIsolated);
+    this.isolationDetector =
+        new IsolationDetector(
+            loop, network, standing -> admissions.forEach(each -> each.setStanding(standing)));
     Arrays.fill(reports, LoadShedder.Report.NONE);
   }
 
@@ -123,9 +126,5 @@ public final class LoadMonitor implements Timekeeper.LoadExchange {
    */
   private int middling(ToIntFunction<LoadShedder.Report> figure) {
     return Arrays.stream(reports).mapToInt(figure).sorted().toArray()[(reports.length - 1) / 2];
-  }
-
-  private void setIsolated(boolean isolated) {
-    shedders.forEach(each -> each.loop().execute(() -> each.setIsolated(isolated)));
   }
 }

@@ -10,24 +10,22 @@ import java.util.function.Consumer;
 public final class Peers {
   private Peers() {}
 
-  /**
-   * Tells, on the loop and within a few seconds, whether the caller and those that answer are most
-   * of the servers, and none of them can serve.
-   */
+  /** How many have answered, and whether any of those can serve. */
+  public record Census(int answered, boolean anyServes) {}
+
+  /** Calls back on the loop, within a few seconds. */
   @SuppressWarnings("FutureReturnValueIgnored") // Asking never fails, and the caller runs apart.
-  public static void askIfAllAreOut(
-      Loop loop, Network network, List<Member> members, Consumer<Boolean> done) {
+  public static void ask(Loop loop, Network network, List<Member> members, Consumer<Census> done) {
     new Servers(loop, network)
         .askForReports(members)
         .thenAccept(
             replies -> {
-              boolean allOut =
-                  2 * (replies.byServer().size() + 1) > members.size() + 1
-                      && replies.byServer().values().stream()
-                          .map(Inquiry.Reply::givenReport)
-                          .noneMatch(it -> it.state() == ServerReport.State.SERVING);
+              boolean anyServes =
+                  replies.byServer().values().stream()
+                      .map(Inquiry.Reply::givenReport)
+                      .anyMatch(it -> it.state() == ServerReport.State.SERVING);
               // A future would swallow whatever the caller throws.
-              loop.execute(() -> done.accept(allOut));
+              loop.execute(() -> done.accept(new Census(replies.byServer().size(), anyServes)));
             });
   }
 }

@@ -51,6 +51,7 @@ public final class Admission {
   private final ConnectionRegistry registry;
   private final LoadShedder shedder;
   private final PauseDetector pauseDetector;
+  private final HangUpRule hangUpRule;
   private final Heartbeats heartbeats;
   private final FeedReader feedReader;
   private final Router router;
@@ -71,7 +72,8 @@ public final class Admission {
     this.feedReader = new FeedReader(context, registry.reader());
     this.shedder = new LoadShedder(context, registry);
     this.pauseDetector = new PauseDetector(context, server);
-    this.heartbeats = new Heartbeats(context, pauseDetector, random);
+    this.hangUpRule = new HangUpRule(context, registry, pauseDetector);
+    this.heartbeats = new Heartbeats(context, pauseDetector, hangUpRule, random);
     this.random = random;
     this.enforcer = new Enforcer(context, seats, random);
   }
@@ -90,6 +92,11 @@ public final class Admission {
   }
 
   /** Any loop may call it. */
+  public void setStanding(Standing standing) {
+    context.loop().execute(() -> hangUpRule.setStanding(standing));
+  }
+
+  /** Any loop may call it. */
   public void setRules(RuleKeeper.InForce rules) {
     context.loop().execute(() -> enforcer.setRules(rules, registry.greetedConnections()));
   }
@@ -101,7 +108,7 @@ public final class Admission {
    */
   public void probe(Duration patience, Runnable passed) {
     long nowNanos = context.loop().nowNanos();
-    if (shedder.isIsolated() || context.transactionRunner().commitTime().isStalled(nowNanos)) {
+    if (hangUpRule.isIsolated() || context.transactionRunner().commitTime().isStalled(nowNanos)) {
       return;
     }
     long endNanos = nowNanos + patience.toNanos();
@@ -130,11 +137,15 @@ public final class Admission {
   }
 
   private void greet(Connection connection, Handshake handshake) {
-    if (shedder.isIsolated() || enforcer.turnsAway(connection)) {
+    if (hangUpRule.isIsolated() || enforcer.turnsAway(connection)) {
       connection.close();
       return;
     }
     registry.noteGreeted(connection);
+    if (handshake.sessionId() != 0) {
+      hangUpRule.watchResumption(
+          connection, context.settings().negotiate(handshake.timeoutMillis()));
+    }
     long readNanos = context.loop().nowNanos();
     long arrivedNanos = connection.heardNanos();
     long knownVersion = pauseDetector.versionAt(arrivedNanos);

@@ -15,6 +15,7 @@ import java.util.OptionalLong;
  *   COVER                              1.5      1.5   a request needs the next one
  *   safeLease                          1.8     10.5   a frame waits for the next one, if it can
  *   lease                              2.8     11.5   no frame may be sent
+ *   lastChance                         2.0     19     a server that cannot renew it hangs up
  *   lifetime                           5.5     31.5   the session expires
  * After a client's last frame
  *   earlyPing                          0.7      9.4   an idle client may ping
@@ -93,7 +94,7 @@ final class Deadlines {
     return lifetime(timeoutMillis) - lease(timeoutMillis);
   }
 
-  private static long ping(int timeoutMillis) {
+  static long ping(int timeoutMillis) {
     return timeout(timeoutMillis) / 3;
   }
 }

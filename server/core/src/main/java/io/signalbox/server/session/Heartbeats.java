@@ -39,12 +39,10 @@ final class Heartbeats {
   /** Shorter than a lease's heartbeats are apart. */
   private static final long PERIOD_NANOS = Deadlines.renewAfter(0) / 2;
 
-  /** A renewal takes a commit, which may be far slower than the quickest. */
-  private static final int COMMITS_TO_RENEW = 3;
-
   private final StoreContext context;
   private final ExpiryIndex expiry;
   private final PauseDetector pauseDetector;
+  private final HangUpRule hangUpRule;
   private final Sweep sweep;
   private final Hedging hedging;
   private List<Liveness> due = new ArrayList<>();
@@ -54,10 +52,15 @@ final class Heartbeats {
   private long period;
   private long periodNanos;
 
-  Heartbeats(StoreContext context, PauseDetector pauseDetector, RandomGenerator random) {
+  Heartbeats(
+      StoreContext context,
+      PauseDetector pauseDetector,
+      HangUpRule hangUpRule,
+      RandomGenerator random) {
     this.context = context;
     this.expiry = context.tables().expiry();
     this.pauseDetector = pauseDetector;
+    this.hangUpRule = hangUpRule;
     this.sweep = new Sweep(context.loop());
     this.hedging = new Hedging(context.loop(), 2 * MAX_BATCH);
     this.sentNanos = nowNanos();
@@ -68,6 +71,10 @@ final class Heartbeats {
 
   PauseDetector pauseDetector() {
     return pauseDetector;
+  }
+
+  HangUpRule hangUpRule() {
+    return hangUpRule;
   }
 
   Sweep sweep() {
@@ -85,12 +92,6 @@ final class Heartbeats {
   /** No frame that this loop sends has a later zxid. */
   long watermark() {
     return context.tail().watermark();
-  }
-
-  /** Whether commits are so slow that a lease of that date cannot be expected to be renewed yet. */
-  boolean isTooSlowToRenew(long dateNanos, long nowNanos) {
-    long commitNanos = pauseDetector.leastCommitNanosSince(dateNanos);
-    return nowNanos - dateNanos <= COMMITS_TO_RENEW * commitNanos;
   }
 
   /** Keeps trying until the lease is renewed or no longer wanted. */

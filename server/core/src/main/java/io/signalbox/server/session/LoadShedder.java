@@ -68,7 +68,6 @@ public final class LoadShedder {
   private long shed;
   private int sparedInARow;
   private long idleReports;
-  private boolean isolated;
 
   LoadShedder(StoreContext context, ConnectionRegistry registry) {
     this.context = context;
@@ -124,20 +123,6 @@ public final class LoadShedder {
   public void lookAnew() {
     candidates.clear();
     sparedInARow = 0;
-  }
-
-  /** While it is isolated, the loop has no connections and takes no handshakes. */
-  public void setIsolated(boolean isolated) {
-    this.isolated = isolated;
-    if (isolated) {
-      List<Connection> all = registry.greetedConnections();
-      shedCounter.increment(all.size());
-      all.forEach(Connection::close);
-    }
-  }
-
-  boolean isIsolated() {
-    return isolated;
   }
 
   private static long smooth(long meanNanos, long sampleNanos) {

@@ -33,8 +33,8 @@ final class PauseDetector {
    */
   private static final long MAX_DELAY_NANOS = SECONDS.toNanos(2);
 
-  /** Long enough for the next ping of a client with a short timeout, which then stays connected. */
-  static final long MAX_STALE_NANOS = SECONDS.toNanos(5);
+  /** A renewal takes a commit, which may be far slower than the quickest. */
+  private static final int COMMITS_TO_RENEW = 3;
 
   /** A sound store is heard from this often. After that the loop asks it whether it is in touch. */
   private static final long CHECK_NANOS = MILLISECONDS.toNanos(250);
@@ -137,6 +137,11 @@ final class PauseDetector {
   /** How long a commit has taken at least, from shortly before that time on. No stall raises it. */
   long leastCommitNanosSince(long nanos) {
     return recentTicks.quickestNanosSince(nanos - MAX_DELAY_NANOS);
+  }
+
+  /** Whether commits are so slow that no renewal since that time can be expected yet. */
+  boolean isTooSlowToRenew(long sinceNanos, long nowNanos) {
+    return nowNanos - sinceNanos <= COMMITS_TO_RENEW * leastCommitNanosSince(sinceNanos);
   }
 
   /** How old the version is at most, by any server's store clock. */

@@ -59,7 +59,9 @@ class ConnectionRegistryTest {
   }
 
   private Connection accept(Link link) {
-    var heartbeats = new Heartbeats(context, new PauseDetector(context, 1), new Random(1));
+    var detector = new PauseDetector(context, 1);
+    var rule = new HangUpRule(context, registry, detector);
+    var heartbeats = new Heartbeats(context, detector, rule, new Random(1));
     var enforcer = new Enforcer(context, new Seats(context), new Random(1));
     Connection connection = new Connection(registry, heartbeats, enforcer, link, (_, _) -> {});
     connection.profile().showWatches(new TooManyToWalk());

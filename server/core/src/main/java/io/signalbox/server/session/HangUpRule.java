@@ -1,0 +1,123 @@
+package io.signalbox.server.session;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.signalbox.protocol.OpCode;
+import io.signalbox.runtime.Loop;
+import io.signalbox.server.session.PauseDetector.Verdict;
+import io.signalbox.server.txn.StoreContext;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A server that cannot keep a session alive hangs up while that session still has time to move.
+ * This decides that for one loop, whether it was paused, is or was cut off, or never had the store.
+ *
+ * <p>The time is up at {@link Deadlines#lastChance} after the session's last heartbeat. That leaves
+ * a third of its timeout for a next server that is silent too, and a pause before each handshake.
+ * Most clients would give up by themselves a second later, so a false alarm costs them little
+ * (journal/bug-a-server-kept-clients-that-it-could-not-keep-alive.md).
+ */
+final class HangUpRule {
+  /** However long the timeout, a stale frame waits no longer for a fresh one. */
+  private static final long MAX_STALE_NANOS = SECONDS.toNanos(5);
+
+  /** Enough for a server that has just started to find the store. */
+  private static final long SHORT_WAIT_NANOS = MILLISECONDS.toNanos(500);
+
+  private final Loop loop;
+  private final ConnectionRegistry registry;
+  private final PauseDetector detector;
+  private final Counter shed;
+  private Standing standing = Standing.IN_DOUBT;
+
+  HangUpRule(StoreContext context, ConnectionRegistry registry, PauseDetector detector) {
+    this.loop = context.loop();
+    this.registry = registry;
+    this.detector = detector;
+    this.shed = context.meters().counter("signalbox.connections.shed");
+  }
+
+  /** While it is isolated, the loop has no connections and takes no handshakes. */
+  void setStanding(Standing now) {
+    standing = now;
+    if (isIsolated()) {
+      List<Connection> all = registry.greetedConnections();
+      shed.increment(all.size());
+      all.forEach(Connection::close);
+    }
+  }
+
+  boolean isIsolated() {
+    return standing == Standing.ISOLATED;
+  }
+
+  /** Hangs up on a connection that is being served, if it is time. */
+  void apply(Connection connection, long nowNanos) {
+    if (connection.isServing()
+        && mustMove(connection, nowNanos)
+        && !connection.liveness().takesHangUpForRefusal()) {
+      shed.increment();
+      connection.close();
+    }
+  }
+
+  private boolean mustMove(Connection connection, long nowNanos) {
+    Liveness liveness = connection.liveness();
+    long leftNanos = liveness.moveByNanos() - nowNanos;
+    if (liveness.isStale()) {
+      // Only a fresh frame can help, and a client that has pinged is idle until its next ping.
+      long nextFrameNanos =
+          connection.lastOpCode() == OpCode.PING
+              ? Math.max(
+                  0, liveness.heardNanos() + Deadlines.ping(liveness.timeoutMillis()) - nowNanos)
+              : 0;
+      return leftNanos <= nextFrameNanos || nowNanos - liveness.staleSinceNanos() > MAX_STALE_NANOS;
+    }
+    return leftNanos <= 0
+        && (mayAgeWithoutUs(connection)
+            || liveness.judgeFrame(nowNanos, nowNanos) == Verdict.STALE
+            || isHeartbeatStuck(liveness, nowNanos));
+  }
+
+  /**
+   * Nobody can ask a server that has joined since, so even {@link Standing#ALL_OUT} may be wrong.
+   * That is left to a client's own timeouts, but Node.js has none, and Go's for a handshake is
+   * long.
+   */
+  private boolean mayAgeWithoutUs(Connection connection) {
+    return standing != Standing.IN_TOUCH && (standing != Standing.ALL_OUT || connection.mayBeGo());
+  }
+
+  /** Whether sessions have aged, though a frame has waited longer than slow disks explain. */
+  private boolean isHeartbeatStuck(Liveness liveness, long nowNanos) {
+    long sinceNanos = liveness.uncountedSinceNanos(nowNanos);
+    return detector.ofSignFrom(sinceNanos, nowNanos) == Verdict.STALE
+        && !detector.isTooSlowToRenew(sinceNanos, nowNanos);
+  }
+
+  /**
+   * Ends a resumption that waits here without a store. Its session's deadline is unknown. kazoo
+   * doubles its pause after each round of failures, and could sleep through the store's return. So
+   * a client that may be kazoo is held for as long as it would wait by itself among three servers.
+   */
+  void watchResumption(Connection connection, int timeoutMillis) {
+    lookAtResumption(
+        connection, connection.mayBeGo() ? SHORT_WAIT_NANOS : Deadlines.ping(timeoutMillis));
+  }
+
+  private void lookAtResumption(Connection connection, long afterNanos) {
+    loop.schedule(
+        Duration.ofNanos(afterNanos),
+        () -> {
+          boolean isWaiting = connection.isOpen() && connection.liveness().session() == 0;
+          if (isWaiting && mayAgeWithoutUs(connection)) {
+            connection.earlyWelcome().turnAway();
+          } else if (isWaiting) {
+            lookAtResumption(connection, SHORT_WAIT_NANOS);
+          }
+        });
+  }
+}
