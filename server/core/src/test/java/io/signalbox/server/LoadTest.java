@@ -18,6 +18,7 @@ import io.signalbox.protocol.ErrorCode;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.report.TreeSizeEstimator;
+import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.NodeCounts;
 import io.signalbox.server.transfer.BulkLoad;
@@ -261,7 +262,12 @@ class LoadTest {
   @ParameterizedTest
   @ValueSource(ints = {10, 20})
   void evenIfTheLoadIsPausedJustBeforeItsEnd(int seconds) {
-    Copy.Loading loading = pausedAt("Starting sessions");
+    Copy.Loading loading = copy.beginToLoad(rig);
+    String slice = "x" + Math.floorMod(owner.session, ExpiryIndex.SLICES) + "\\x00";
+    rig.await(() -> loading.stage.equals("Starting sessions"));
+    int keysBefore = rig.keys(key -> key.startsWith(slice)).size();
+    rig.await(() -> rig.keys(key -> key.startsWith(slice)).size() > keysBefore);
+    loading.process.pause();
     rig.runFor(Duration.ofSeconds(seconds));
     loading.process.resume();
     complete(loading.outcome);

@@ -1,6 +1,5 @@
 package io.signalbox.server.session;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.Counter;
@@ -25,7 +24,7 @@ final class HangUpRule {
   private static final long MAX_STALE_NANOS = SECONDS.toNanos(5);
 
   /** Enough for a server that has just started to find the store. */
-  private static final long SHORT_WAIT_NANOS = MILLISECONDS.toNanos(500);
+  private static final Duration SHORT_WAIT = Duration.ofMillis(500);
 
   private final Loop loop;
   private final ConnectionRegistry registry;
@@ -104,19 +103,22 @@ final class HangUpRule {
    * a client that may be kazoo is held for as long as it would wait by itself among three servers.
    */
   void watchResumption(Connection connection, int timeoutMillis) {
-    lookAtResumption(
-        connection, connection.mayBeGo() ? SHORT_WAIT_NANOS : Deadlines.ping(timeoutMillis));
+    watchResumption(connection, timeoutMillis, loop.nowNanos());
   }
 
-  private void lookAtResumption(Connection connection, long afterNanos) {
+  private void watchResumption(Connection connection, int timeoutMillis, long sinceNanos) {
     loop.schedule(
-        Duration.ofNanos(afterNanos),
+        SHORT_WAIT,
         () -> {
-          boolean isWaiting = connection.isOpen() && connection.liveness().session() == 0;
-          if (isWaiting && mayAgeWithoutUs(connection)) {
+          if (!connection.isOpen() || connection.liveness().session() != 0) {
+            return;
+          }
+          long heldNanos = connection.mayBeGo() ? 0 : Deadlines.ping(timeoutMillis);
+          heldNanos = standing == Standing.ALL_OUT ? Deadlines.lastChance(timeoutMillis) : heldNanos;
+          if (mayAgeWithoutUs(connection) && loop.nowNanos() - sinceNanos >= heldNanos) {
             connection.earlyWelcome().turnAway();
-          } else if (isWaiting) {
-            lookAtResumption(connection, SHORT_WAIT_NANOS);
+          } else {
+            watchResumption(connection, timeoutMillis, sinceNanos);
           }
         });
   }

@@ -117,6 +117,12 @@ final class PauseDetector {
     return ofSignFrom(earliestSending(admittedNanos, arrivedNanos), nowNanos);
   }
 
+  /** Whether a heartbeat of that date is not too late for the frame, even if that is stale. */
+  boolean allowsDate(long dateNanos, long admittedNanos, long arrivedNanos) {
+    return dateNanos - earliestSending(admittedNanos, arrivedNanos) <= MAX_DELAY_NANOS
+        && recentTicks.lastSentBy(dateNanos) != null;
+  }
+
   private long earliestSending(long admittedNanos, long arrivedNanos) {
     if (hasLapsedAt(arrivedNanos)) {
       return last.nanos;

@@ -69,6 +69,9 @@ final class Session extends StepQueue {
   /** Null once it has opened. */
   private @Nullable WriteGate writeGate;
 
+  /** Null unless its client has been silent during a long batch. */
+  private @Nullable Ownership ownership;
+
   private final Watcher watcher;
   private final Batching batching;
   private final Lease lease;
@@ -148,6 +151,11 @@ final class Session extends StepQueue {
       // Each further write would abort the end.
       return;
     }
+    if (connection.liveness().takeNeedsExcuse()
+        && !awaitsSignOfLife()
+        && !Ownership.anyCreatesEphemeral(connection.calls())) {
+      ownership = new Ownership(context, connection, Math.max(attachedVersion, cursor()));
+    }
     if (isWatcherBusy) {
       if (watcher.advance()) {
         proveWhileRestoring();
@@ -164,7 +172,7 @@ final class Session extends StepQueue {
     if (stepToOverlap() instanceof Step ahead
         && connection.isReady()
         && writeGate == null
-        && !context.tail().hasEmbargo()
+        && !holdsEphemeralsBack()
         && connection.isSecondWithinLimits(connection.lastCall())) {
       overlap(ahead, List.of(connection.lastCall()));
     }
@@ -174,14 +182,14 @@ final class Session extends StepQueue {
     Request request = call.request();
     if (!(request instanceof Request.Read || request instanceof Request.Write)) {
       serveOther(call);
-    } else if (context.tail().hasEmbargo() && createsEphemeral(request)) {
+    } else if (holdsEphemeralsBack() && Ownership.createsEphemeral(request)) {
       awaitEmbargo();
     } else if (writeGate == null || request instanceof Request.Read) {
       List<Call> calls =
           connection.withinLimits(
               connection.callCount() == 1
                   ? List.of(call)
-                  : beforeEmbargoed(batching.next(connection.calls(), connection)));
+                  : beforeHeldBack(batching.next(connection.calls(), connection)));
       if (!calls.isEmpty()) {
         serve(calls);
       } else if (connection.restraint() instanceof Restraint it
@@ -195,15 +203,18 @@ final class Session extends StepQueue {
     }
   }
 
-  private static boolean createsEphemeral(Request request) {
-    return request instanceof Request.Multi multi
-        ? multi.steps().stream().anyMatch(Session::createsEphemeral)
-        : request instanceof Request.Create create && create.isEphemeral();
+  /** Whether it may be living by its replies alone, and so must come to own nothing. */
+  private boolean awaitsSignOfLife() {
+    return ownership != null && ownership.holds();
   }
 
-  private List<Call> beforeEmbargoed(List<Call> calls) {
-    return context.tail().hasEmbargo()
-        ? calls.stream().takeWhile(call -> !createsEphemeral(call.request())).toList()
+  private boolean holdsEphemeralsBack() {
+    return context.tail().hasEmbargo() || awaitsSignOfLife();
+  }
+
+  private List<Call> beforeHeldBack(List<Call> calls) {
+    return holdsEphemeralsBack()
+        ? calls.stream().takeWhile(call -> !Ownership.createsEphemeral(call.request())).toList()
         : calls;
   }
 
