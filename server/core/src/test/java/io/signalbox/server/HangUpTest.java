@@ -130,6 +130,17 @@ class HangUpTest {
     assertThat(waiting).allMatch(Client::isConnected);
   }
 
+  @Test
+  void aPauseOfJustOverTwoSecondsCostsNoConnection() {
+    connect(10_000, false);
+    rig.server(0).pause();
+    rig.runFor(ofMillis(2200));
+    rig.server(0).resume();
+    assertEachIsAnsweredOrSentOnFor(timeout);
+
+    assertThat(waiting).hasSize(CLIENTS);
+  }
+
   /** Their pings are spread evenly. */
   private void connect(int timeoutMillis, boolean likeGo) {
     timeout = ofMillis(timeoutMillis);

@@ -66,7 +66,7 @@ final class HangUpRule {
   private boolean mustMove(Connection connection, long nowNanos) {
     Liveness liveness = connection.liveness();
     long leftNanos = liveness.moveByNanos() - nowNanos;
-    if (liveness.isStale()) {
+    if (liveness.isStale(nowNanos)) {
       // Only a fresh frame can help, and a client that has pinged is idle until its next ping.
       long nextFrameNanos =
           connection.lastOpCode() == OpCode.PING
@@ -114,7 +114,8 @@ final class HangUpRule {
             return;
           }
           long heldNanos = connection.mayBeGo() ? 0 : Deadlines.ping(timeoutMillis);
-          heldNanos = standing == Standing.ALL_OUT ? Deadlines.lastChance(timeoutMillis) : heldNanos;
+          heldNanos =
+              standing == Standing.ALL_OUT ? Deadlines.lastChance(timeoutMillis) : heldNanos;
           if (mayAgeWithoutUs(connection) && loop.nowNanos() - sinceNanos >= heldNanos) {
             connection.earlyWelcome().turnAway();
           } else {
