@@ -1,6 +1,6 @@
 # A served call is a heartbeat, and there is no padding
 
-2027-01-08 · current
+2027-01-08 · replaced by [A paused client kept its lock during a batch](bug-a-paused-client-kept-its-lock-during-a-batch.md)
 
 ## Problem
 

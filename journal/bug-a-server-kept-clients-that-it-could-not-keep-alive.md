@@ -28,7 +28,7 @@ All three counted on the client leaving by itself. Node.js never does, Go waits 
 |---|---|
 | Hang up on all at any loss of the store, as ZooKeeper does without a quorum. | Each failover of the store would suspend every Curator client. |
 | Count a server as isolated unless all others say that they are out. | A dead server beside a real outage would have every handshake closed at once. kazoo doubles its pauses, and would sleep through the store's return. And 6 s are too late for T under 10 s. |
-| Answer a stale ping under a heartbeat dated at the start of the absence. | The answer promises T from the ping's sending, which may be at the absence's end. So it helps only with pauses of under 2.5 s, and takes 2 s from a dead client's cleanup. |
+| Answer every stale ping under a heartbeat that is dated back. | The answer promises T from the ping's sending, which may be at the absence's end, and a dead client's date must be near its start. Both hold only for the first 3.5 s, and there it is done. |
 | Put the age of the last tick into a server's report, to ask sooner. | Every slow sync would have all servers ask each other. It gains only for T under 10 s. |
 | **Go by each session's own deadline.** | Chosen. |
 
@@ -36,7 +36,10 @@ All three counted on the client leaving by itself. Node.js never does, Go waits 
 That leaves T/3 + 2.5 s, for a silent next server and two pauses. A stale ping is hung up on at once if the next one would be too late.
 
 A server keeps its clients past that only if each other server says that it is out too. It cannot ask one that has joined since, so even then it hangs up on Go and Node.js, as late as the others leave by themselves.
-Their resumptions wait half a second at a server without the store, and those of other clients T/3.
+Their resumptions wait half a second at a server without the store, and those of other clients T/3. If all servers are out, they wait as long as a connection does.
+
+**Failed attempts.** With hang-ups alone, a pause of 3 s cost every connection at T = 10 s, and `ContentionTest` rightly failed. So a stale frame from the first 3.5 s now gets a heartbeat, with the earliest date under which it may be answered. That is at most 2 s late, as a fresh frame's may be.
+The rule also first went by the last verdict on a connection, and hung up on clients whose fresh ping had just come.
 
 **Cost.** In an outage of the whole store, Node.js now loses its connection like the others, and a dead server makes all lose theirs a second sooner. No session expires for that.
 

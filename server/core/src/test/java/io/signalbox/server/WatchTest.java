@@ -237,13 +237,13 @@ class WatchTest {
     rig.runFor(ofSeconds(2));
 
     // A heartbeat that is held for long is sent again.
-    Duration end = rig.now().plusSeconds(7);
+    Duration end = rig.now().plusSeconds(3);
     Predicate<Transaction> isHeld = txn -> Rig.isHeartbeat(txn) && rig.now().compareTo(end) < 0;
     var held = IntStream.range(0, 100).mapToObj(_ -> rig.store.holdNext(isHeld)).toList();
     watcher.send(watcher.setWatches(List.of("/b"), NONE, NONE));
     int last = watcher.send(watcher.setWatches(List.of("/a"), NONE, NONE));
-    // Longer than the patience that so late a first piece earns.
-    rig.runFor(ofSeconds(7));
+    // Nearly as long as a server keeps a client whose heartbeats are stuck.
+    rig.runFor(ofSeconds(3));
     assertThat(watcher.hasReply(last - 1)).isFalse();
     held.stream().filter(ModelStore.Hold::hasCaught).forEach(ModelStore.Hold::release);
     // By now its pieces are too old to show that it is alive.
