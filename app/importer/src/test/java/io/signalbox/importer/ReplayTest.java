@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Following a log that ZooKeeper's own code writes, and every way in which it can go astray. */
 class ReplayTest {
@@ -260,16 +261,17 @@ class ReplayTest {
 
   /** The files that are left are those of a history in which that write never came. */
   @Test
-  void aMissingLastLogOfAnEarlierEpochGoesUnnoticedIfNothingLaterDependsOnIt() throws Exception {
+  @ExpectedToFail(
+      value = "Nothing in the files shows the gap",
+      withExceptions = AssertionError.class)
+  void aMissingLastLogOfAnEarlierEpochIsFoundThoughNothingLaterDependsOnIt() throws Exception {
     log.rollLog();
     append(log, 3, 10);
     log.rollLog();
     append(log, 0x1_0000_0001L, 10);
     Files.delete(folder.resolve("log.3"));
 
-    try (Replay rest = new Replay(DataFiles.in(folder, folder), false, _ -> {})) {
-      assertThat(rest.zxid()).isEqualTo(0x1_0000_0001L);
-    }
+    checkIsRefused("gap");
   }
 
   @Test

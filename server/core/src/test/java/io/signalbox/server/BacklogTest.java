@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However much a client has waiting, its session lives while it does, and no longer. */
 class BacklogTest {
@@ -124,6 +125,45 @@ class BacklogTest {
 
     assertThat(client.reply(sendLongBatch(client)).error()).isEqualTo(ErrorCode.OK);
     assertThat(rig.now().minus(start)).isGreaterThan(TIMEOUT.plusSeconds(5));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Replies that its socket takes count as signs of life",
+      withExceptions = AssertionError.class)
+  void aCClientThatIsPausedDuringABatchLosesItsLockInTime() {
+    for (int afterMillis : List.of(0, 3000, 3300, 5000, 9000)) {
+      new BacklogTest().assertThatAPausedClientLosesItsLock(afterMillis);
+    }
+  }
+
+  private void assertThatAPausedClientLosesItsLock(int afterMillis) {
+    Client client = silentClient(10_000, FIRST_XID_OF_C);
+    observer.must(exists("/lock", true));
+    sendLongBatch(client);
+    rig.runFor(ofMillis(afterMillis));
+    client.stopReading();
+    Duration paused = rig.now();
+
+    rig.await(() -> observer.events().contains("DELETED /lock"));
+    assertThat(rig.now().minus(paused)).isLessThan(TIMEOUT.plusSeconds(5));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Replies that its socket takes count as signs of life",
+      withExceptions = AssertionError.class)
+  void soDoesOneBehindBuffersThatHoldAWholeProbe() {
+    Client client = silentClient(30_000, FIRST_XID_OF_C);
+    observer.must(exists("/lock", true));
+    sendLongBatch(client);
+    Duration paused = rig.now();
+    // It is the buffers that take what is sent meanwhile.
+    rig.runFor(ofSeconds(11));
+    client.stopReading();
+
+    rig.await(() -> observer.events().contains("DELETED /lock"));
+    assertThat(rig.now().minus(paused)).isLessThan(ofSeconds(35));
   }
 
   @Test

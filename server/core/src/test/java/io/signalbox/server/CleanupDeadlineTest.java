@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Locks go in time on slow disks, whatever else is to be cleared up. And the rest goes too. */
 class CleanupDeadlineTest {
@@ -161,6 +162,18 @@ class CleanupDeadlineTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Two commits of 1.7 s do not fit in what is left after the slack",
+      withExceptions = AssertionError.class)
+  void evenOnTheSlowestDisks() {
+    // One seed in three is just in time.
+    for (int seed = 0; seed < 20; seed++) {
+      rig = new Rig(seed, servers);
+      assertThat(lifeAfterAConflict(ofMillis(850))).isLessThanOrEqualTo(PROMISED);
+    }
+  }
+
   /** There a new watch must not cost it an attempt. */
   @Test
   void onThoseACleanupMeetsNoConflictWithWatchers() {
@@ -232,21 +245,17 @@ class CleanupDeadlineTest {
     assertThat(children("/locks")).isZero();
   }
 
-  /**
-   * The first step and the others may each lose once, which makes four commits in a row. So the 5 s
-   * hold for commits of up to 0.7 s. Much depends on the moment, so many are tried.
-   */
-  @ParameterizedTest
-  @CsvSource({"350, 5000", "500, 6500"})
-  void andBesideNewAclsOfItsOwnNodesInEveryStep(int syncMillis, int lateMillis) {
+  /** Whether its first step loses too depends on the moment, so many are tried. */
+  @Test
+  void andBesideNewAclsOfItsOwnNodesInEveryStep() {
     for (int waitMillis = 0; waitMillis < 1000; waitMillis += 100) {
       rig = new Rig(servers);
       List<Client> owner = owners("/locks", 1, 5000);
       Client setter = rig.connect(0);
       setter.must(Client.addWatch("/locks", true));
-      rig.store.setSyncTime(ofMillis(syncMillis));
+      rig.store.setSyncTime(ofMillis(500));
       rig.runFor(ofSeconds(5).plusMillis(waitMillis));
-      Duration promised = die(owner).plus(TIMEOUT).plusMillis(lateMillis);
+      Duration promised = die(owner).plus(PROMISED);
 
       while (rig.now().compareTo(promised) < 0) {
         for (int from = 0; from < 5000; from += 500) {
@@ -331,6 +340,14 @@ class CleanupDeadlineTest {
   @CsvSource({"200, 5", "3000, 50"})
   void onTheHoldersOwnHostTheyCountTowardsWhatFitsInTime(int sessions, int lateSeconds) {
     assertThatLocksGoBesideAFlood(host, sessions, TIMEOUT.plusSeconds(lateSeconds));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Dead sessions of one host go in the order in which they are due",
+      withExceptions = AssertionError.class)
+  void evenIfThatStrangerIsOnTheHoldersHost() {
+    assertThatLocksGoBesideAFlood(host, 3000, PROMISED);
   }
 
   private void assertThatLocksGoBesideAFlood(String floodsHost, int sessions, Duration within) {

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a server reads to clear up after the dead is bounded, however much they left. */
 class CleanupMemoryTest {
@@ -81,6 +82,14 @@ class CleanupMemoryTest {
     rig.runFor(ofSeconds(10 + lateSeconds));
 
     assertThat(rig.keys(key -> key.startsWith("n/z-lock"))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nodes go in the order of their paths, and 24 MB take the store too long",
+      withExceptions = AssertionError.class)
+  void aLockGoesInTimeBehindMegabytesOfPathsOnASlowStore() {
+    aLockWaitsForItsSessionsPathsOnASlowStore(3000, 5);
   }
 
   @ParameterizedTest

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The last server of a client like Go does not know just which watches that holds. */
 class DoubtfulWatchListTest extends MovingWatcher {
@@ -68,7 +69,27 @@ class DoubtfulWatchListTest extends MovingWatcher {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A short piece is taken for the last",
+      withExceptions = AssertionError.class)
   void soDoesOneThatLogsInOnlyBetweenThePieces() {
+    writer.must(create(PATHS.getFirst(), PERSISTENT));
+    watchAtOneZxidAndLeave(5);
+    writer.must(
+        Client.setAcl(PATHS.getFirst(), AclTest.ANN_ALL), Client.set(PATHS.getFirst(), "v"));
+
+    watcher.connect(2);
+    Op secondPiece = watcher.setWatches(PATHS.subList(0, 1), PATHS.subList(1, 5), NONE);
+    int read = watcher.send(get("/a", false));
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    watcher.must(AclTest.AS_ANN, secondPiece, exists("/", false));
+
+    assertThat(watcher.transcript())
+        .containsSubsequence("DATA_CHANGED " + PATHS.getFirst(), "reply " + read);
+  }
+
+  @Test
+  void soDoesOneThatLogsInOnlyAfterAFullPiece() {
     writer.must(create(PATHS.getFirst(), PERSISTENT));
     watchAtOneZxidAndLeave(5);
     writer.must(

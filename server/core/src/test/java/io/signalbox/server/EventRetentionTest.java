@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What is kept for a client that may not have had its events, and that it is bounded. Tests with a
@@ -165,18 +166,26 @@ class EventRetentionTest extends MovingWatcher {
     assertNothingIsLostOnSlowLinks(slowLinks, ofSeconds(230));
   }
 
-  /** Nothing tells this from an idle client, which must not get old events for ever. */
-  @ParameterizedTest
-  @CsvSource({"230, 3", "400, 0"})
-  void withNothingAheadOfThemTheyAreKeptForFourMinutes(int lagSeconds, int kept) {
+  /** As on a link that loses all but the answers to pings. */
+  @Test
+  @ExpectedToFail(
+      value = "Events that are on their way are dropped in silence after four minutes",
+      withExceptions = AssertionError.class)
+  void soTheyDoWithNothingAheadOfThem() {
+    watcher.must(addWatch("/a", false));
+    assertNothingIsLostOnSlowLinks(1, ofSeconds(400));
+  }
+
+  @Test
+  void withNothingAheadOfThemTheyAreKeptForMinutes() {
     watcher.must(addWatch("/a", false));
     watcher.stopReading();
     writer.must(set("/a", "v"), set("/a", "w"), delete("/a"));
-    rig.runFor(ofSeconds(lagSeconds));
+    rig.runFor(ofSeconds(230));
 
     moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
 
-    assertThat(watcher.events()).hasSize(kept);
+    assertThat(watcher.events()).hasSize(3);
   }
 
   private void assertNothingIsLostOnSlowLinks(int slowLinks, Duration laterLag) {
@@ -302,23 +311,30 @@ class EventRetentionTest extends MovingWatcher {
 
   @Test
   void manyPersistentEventsOutlastMinutesOnASlowLink() {
-    assertThat(manyEventsAfter(ofSeconds(230))).hasSize(500);
+    assertThat(manyEventsAfter(ofSeconds(230), false)).hasSize(500);
   }
 
-  /** No client confirms an event, and only so many are kept for longer. */
   @Test
-  void afterFourMinutesOnlyTheLastOfThemAreLeft() {
-    List<String> events = manyEventsAfter(ofSeconds(300));
+  @ExpectedToFail(
+      value = "Events that are on their way are dropped in silence after four minutes",
+      withExceptions = AssertionError.class)
+  void manyPersistentEventsOutlastAnyTimeOnASlowLink() {
+    assertThat(manyEventsAfter(ofSeconds(300), false)).hasSize(500);
+  }
+
+  @Test
+  void behindALongReplyTheLastOfThemComeWithoutAGap() {
+    List<String> events = manyEventsAfter(ofSeconds(300), true);
 
     assertThat(events)
-        .hasSizeBetween(50, 200)
+        .hasSizeGreaterThanOrEqualTo(50)
         .isEqualTo(
             IntStream.range(500 - events.size(), 500).mapToObj(i -> "CREATED /a/" + i).toList());
   }
 
-  private List<String> manyEventsAfter(Duration lag) {
+  private List<String> manyEventsAfter(Duration lag, boolean isBehindALongReply) {
     watcher.must(addWatch("/", true));
-    if (lag.toMinutes() >= 4) {
+    if (isBehindALongReply) {
       readMuch();
     }
     watcher.stopReading();

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** Sessions age while the store is slow, and do not while any part that they need is out. */
@@ -104,10 +105,24 @@ class ExpiryClockTest {
     }
   }
 
-  /** Nobody ages meanwhile, since a live client's heartbeats might not get through either. */
-  @ParameterizedTest
-  @CsvSource({"REFUSED_COMMIT, 0.6", "FAILED_READ, 0.5"})
-  void aStoreThatFailsMoreIsOutAndALockGoesInTimeOnceItIsBack(ModelStore.Fault fault, double rate) {
+  /** Such a store still answers clients that try again. */
+  @Test
+  @ExpectedToFail(
+      value = "The clock by which sessions age stops",
+      withExceptions = AssertionError.class)
+  void aLockGoesInTimeThoughMostCommitsFail() {
+    assertThatALockGoesInTimeBeside(ModelStore.Fault.REFUSED_COMMIT, 0.6);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The clock by which sessions age stops",
+      withExceptions = AssertionError.class)
+  void aLockGoesInTimeThoughHalfOfAllReadsFail() {
+    assertThatALockGoesInTimeBeside(ModelStore.Fault.FAILED_READ, 0.5);
+  }
+
+  private static void assertThatALockGoesInTimeBeside(ModelStore.Fault fault, double rate) {
     Rig rig = new Rig(3);
     Client owner = new Client(rig, 40_000);
     owner.connect(0);
@@ -116,7 +131,21 @@ class ExpiryClockTest {
 
     rig.store.setProbability(fault, rate);
     rig.runFor(ofSeconds(45));
-    assertThat(rig.keys(key -> key.startsWith("n/lock"))).isNotEmpty();
+
+    assertThat(rig.keys(key -> key.startsWith("n/lock"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REFUSED_COMMIT, 0.6", "FAILED_READ, 0.5"})
+  void aLockIsGoneATimeoutAfterSuchAStoreIsWellAgain(ModelStore.Fault fault, double rate) {
+    Rig rig = new Rig(3);
+    Client owner = new Client(rig, 40_000);
+    owner.connect(0);
+    owner.must(create("/lock", EPHEMERAL));
+    owner.cut();
+
+    rig.store.setProbability(fault, rate);
+    rig.runFor(ofSeconds(45));
     rig.store.setProbability(fault, 0);
     rig.runFor(ofSeconds(45));
 

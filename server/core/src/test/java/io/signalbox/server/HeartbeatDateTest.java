@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A heartbeat counts from when it was sent, but its date never undoes a newer sign of life. */
 class HeartbeatDateTest {
@@ -246,6 +247,22 @@ class HeartbeatDateTest {
         .isBetween(timeout, timeout.plusMillis(1500 + 3 * 2200));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The heartbeat's commit, the slack and the cleanup's commit take over 5 s",
+      withExceptions = AssertionError.class)
+  void andItIsInTimeEvenIfACommitTakesTwoSeconds() {
+    Duration timeout = ofSeconds(4);
+    Client owner = lockHolder(timeout);
+    rig.store.setSyncTime(ofMillis(1100));
+    rig.runFor(ofSeconds(5));
+    owner.pinging = false;
+    owner.cut();
+    owner.connect(2);
+
+    assertLockLastsItsTimeout(owner, timeout);
+  }
+
   /**
    * The other servers are well, so sessions age. One whose trips take over a second takes its wait
    * for an outage, which can add 2 s. Much depends on the moment, so many are tried.
@@ -269,6 +286,14 @@ class HeartbeatDateTest {
       rig.await(() -> !observer.events().isEmpty());
       assertThat(rig.now().minus(sent)).isBetween(timeout, timeout.plusSeconds(seconds));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "With no later tick confirmed yet, the handshake's wait is taken for an outage",
+      withExceptions = AssertionError.class)
+  void aClientThatDiesAfterItsHandshakeWithALaggingServerLosesItsLockInTime() {
+    aClientThatDiesAfterItsHandshakeWithALaggingServerLosesItsLock(1400, 5);
   }
 
   @Test

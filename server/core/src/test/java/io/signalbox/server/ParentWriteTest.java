@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A write to a node is answered though its children keep going by themselves, and they still go.
@@ -73,10 +74,17 @@ class ParentWriteTest {
     assertThat(client.hasReply(setAmongExpiries(ofMillis(250)))).isTrue();
   }
 
-  /** An expiry has no time to spare then, so the write waits, and may lose its connection. */
   @Test
-  void onSlowerDisksTheLocksGoFirstAndTheWriteSucceedsAfterThem() {
-    assertThat(client.hasReply(setAmongExpiries(ofMillis(500)))).isFalse();
+  @ExpectedToFail(
+      value = "An expiry that has no time to spare does not give way",
+      withExceptions = AssertionError.class)
+  void amongExpiriesWhileACommitTakesASecond() {
+    assertThat(client.hasReply(setAmongExpiries(ofMillis(500)))).isTrue();
+  }
+
+  @Test
+  void onSuchDisksTheLocksGoInTimeAndALaterWriteSucceeds() {
+    setAmongExpiries(ofMillis(500));
 
     rig.runFor(ofSeconds(15));
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Persistent and recursive watches. Tests with a count of others run with and without a high
@@ -274,7 +275,10 @@ class PersistentWatchTest {
   }
 
   @Test
-  void soAfterABreakAnEventThatHadArrivedComesAgainWithItsZxid() {
+  @ExpectedToFail(
+      value = "No client confirms an event, so what is in doubt is sent again",
+      withExceptions = AssertionError.class)
+  void anEventThatHadArrivedIsNotRepeated() {
     watcher.must(addWatch("/a", true));
     writer.must(set("/a/b", "v"));
     rig.runFor(ofSeconds(1));
@@ -282,7 +286,19 @@ class PersistentWatchTest {
     watcher.cut();
     watcher.connect(2);
     watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a/b", "DATA_CHANGED /a/b");
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a/b");
+  }
+
+  @Test
+  void anEventThatComesAgainAfterABreakHasItsZxid() {
+    watcher.must(addWatch("/a", true));
+    writer.must(set("/a/b", "v"));
+    rig.runFor(ofSeconds(1));
+
+    watcher.cut();
+    watcher.connect(2);
+    watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
+    assertThat(watcher.events()).containsOnly("DATA_CHANGED /a/b").hasSizeLessThanOrEqualTo(2);
     assertThat(watcher.frames.stream().filter(Client.Frame::isEvent).map(Client.Frame::zxid))
         .containsOnly(writer.lastZxid);
   }

@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Quotas are exact where writes do not race, cause no conflict, and mend their own counts. */
 class QuotaTest {
@@ -371,15 +372,19 @@ class QuotaTest {
   }
 
   @Test
-  void underAnOpenRootAStrangersLimitReachesAProtectedSubtreeBehindThousandsOfOpenNodes() {
+  @ExpectedToFail(
+      value = "Everybody administers an open root",
+      withExceptions = AssertionError.class)
+  void aHardLimitDoesNotStopAProtectedSubtreeBehindThousandsOfOpenNodes() {
     plant(6, 500);
     client.must(
         AclTest.AS_ANN, create("/q/5/locks", PERSISTENT), setAcl("/q/5/locks", AclTest.ANN_ALL));
 
-    other.must(create(LIMITS, "countHardLimit=0".getBytes(UTF_8), PERSISTENT));
+    other.call(create(LIMITS, "countHardLimit=0".getBytes(UTF_8), PERSISTENT));
 
+    client.must(create("/q/5/locks/a", PERSISTENT));
     rig.runFor(ROUND);
-    assertThat(client.call(create("/q/5/locks/a", PERSISTENT)).error()).isEqualTo(QUOTA_EXCEEDED);
+    client.must(create("/q/5/locks/b", PERSISTENT));
   }
 
   @Test

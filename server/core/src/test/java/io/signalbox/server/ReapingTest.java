@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Containers and TTL nodes, with three servers that all reap. */
 class ReapingTest {
@@ -54,6 +55,20 @@ class ReapingTest {
     client.must(delete("/used/a"));
 
     rig.runFor(ofSeconds(3 + 3));
+
+    assertThat(client.events()).containsExactly("DELETED /used");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its commits come on top of the grace",
+      withExceptions = AssertionError.class)
+  void itDoesSoAsSoonOnSlowDisks() {
+    client.must(container("/used"), create("/used/a", PERSISTENT), exists("/used", true));
+    rig.store.setSyncTime(ofMillis(500));
+    client.must(delete("/used/a"));
+
+    rig.runFor(ofSeconds(5));
 
     assertThat(client.events()).containsExactly("DELETED /used");
   }

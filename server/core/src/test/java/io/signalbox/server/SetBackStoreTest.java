@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every key is put back as it was while the version goes on rising, as by {@code fdbrestore}. */
 class SetBackStoreTest {
@@ -60,16 +61,18 @@ class SetBackStoreTest {
     quiet.must(get("/kept", false));
   }
 
-  /** This is the limit that the guide states. */
   @Test
-  void aLossOfLessThanALeaseGoesUnnoticed() {
+  @ExpectedToFail(
+      value = "A loss of less than a lease looks like a store in which nothing has happened",
+      withExceptions = AssertionError.class)
+  void aClientIsNotLeftBelievingInALockThatWentWhenTheKeysWereSetBack() {
     Client holder = rig.connect(0);
     List<Mutation> backup = backUp();
-    rig.runFor(ofSeconds(4));
     holder.must(create("/lock", EPHEMERAL));
 
-    assertThat(holder.connect(restore(backup))).isTrue();
-    assertThat(holder.call(get("/lock", false)).error()).isEqualTo(ErrorCode.NO_NODE);
+    if (holder.connect(restore(backup))) {
+      holder.must(get("/lock", false));
+    }
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Clients that never ping during a batch, as C's does not, live while they take its replies. Each
@@ -133,21 +134,19 @@ class SilentCrowdTest {
   }
 
   @Test
-  void untilThenAPausedOneKeepsItWhileItsBatchIsServed() {
+  @ExpectedToFail(
+      value = "Replies that its socket takes count as signs of life",
+      withExceptions = AssertionError.class)
+  void andOneThatIsPausedWhileItsSocketHasRoom() {
     Client holder = holder();
     sendBatch(holder, 600);
     holder.stopReading();
-    observer.must(exists(lockOf(holder), true));
-    while (observer.call(exists("/", false)).stat().getVersion() < 300) {
-      rig.runFor(ofMillis(100));
-      assertThat(observer.events()).isEmpty();
-    }
 
     assertThat(timeUntilLockIsGone(holder)).isBetween(TIMEOUT, DEADLINE);
   }
 
   @Test
-  void butNotOneThatHasEverPingedWhileItWaited() {
+  void andOneThatHasEverPingedWhileItWaited() {
     Client holder = holder();
     holder.send(set("/", "v"));
     holder.ping();

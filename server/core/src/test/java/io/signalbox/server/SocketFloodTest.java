@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A handshake that waits to be read, on a server that is running, counts from its arrival. */
 class SocketFloodTest {
@@ -75,6 +76,14 @@ class SocketFloodTest {
 
     rig.await(() -> !observer.events().isEmpty());
     assertThat(rig.now().minus(owner.lastSent)).isBetween(TIMEOUT, TIMEOUT.plusMillis(9600 + 1500));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The deadline runs from when the handshake is read",
+      withExceptions = AssertionError.class)
+  void evenIfItsHandshakeWaitsForMostOfItsTimeout() {
+    aClientThatDiesMeanwhileLosesItsLockInTime(9600, true);
   }
 
   @ParameterizedTest
@@ -140,14 +149,16 @@ class SocketFloodTest {
   }
 
   @Test
-  void butNotOneOfWhichNoServerHasHeardWhenItsSessionIsDue() {
+  @ExpectedToFail(
+      value = "No server has heard of it when its session is due",
+      withExceptions = AssertionError.class)
+  void andOneWhoseFirstHandshakeWaitsForLongerThanThat() {
     flood(TIMEOUT.plusSeconds(3));
 
     owner.beginToConnect(FLOODED);
     rig.runFor(TIMEOUT.plusSeconds(4));
 
-    assertThat(observer.events()).containsExactly("DELETED /lock");
-    assertThat(owner.connect(0)).isFalse();
+    observer.must(exists("/lock", false));
   }
 
   /** What the server's socket has no room for stays in the client's, until the first is read. */
@@ -160,6 +171,21 @@ class SocketFloodTest {
 
     rig.await(() -> !observer.events().isEmpty());
     assertThat(rig.now().minus(owner.lastSent)).isBetween(TIMEOUT, TIMEOUT.plusSeconds(2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "That rest looks just like the next request of a live client",
+      withExceptions = AssertionError.class)
+  void aDeadClientThatSentMuchBehindItsHandshakeLosesItsLockInTime() {
+    flood(ofSeconds(4));
+    Duration died = rig.now();
+    owner.beginToConnect(FLOODED);
+    rig.runFor(ofSeconds(4));
+    owner.send(get("/lock", false));
+
+    rig.await(() -> !observer.events().isEmpty());
+    assertThat(rig.now().minus(died)).isLessThanOrEqualTo(TIMEOUT.plusSeconds(5));
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A reconnected client's list of watches may come in pieces, of which none is marked as the last.
@@ -45,7 +46,7 @@ class WatchListTest extends MovingWatcher {
   /** No stock client cuts its list so. As in ZooKeeper, each piece then gets its own events. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aPieceThatFollowsAShortOneGetsItsEventLateButOnce(boolean likeGo) {
+  void aPieceThatFollowsAShortOneGetsItsEventOnce(boolean likeGo) {
     watcher.likeGo = likeGo;
     watcher.must(get("/a", true), get("/b", true));
     watcher.stopReading();
@@ -59,7 +60,7 @@ class WatchListTest extends MovingWatcher {
     watcher.must(get("/a", false));
     watcher.must(secondPiece, exists("/", false));
 
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /b", "DATA_CHANGED /a");
+    assertThat(watcher.events()).containsExactlyInAnyOrder("DATA_CHANGED /b", "DATA_CHANGED /a");
   }
 
   /** Its server has long dropped the subscription, so its tally knows nothing of that watch. */
@@ -216,6 +217,53 @@ class WatchListTest extends MovingWatcher {
     watcher.must(secondPiece);
 
     assertThat(watcher.transcript()).containsSequence("CREATED " + path, "reply " + read);
+  }
+
+  /** Stock Go sends the same if it has had the event, and its request cannot wait for ever. */
+  @Test
+  @ExpectedToFail(
+      value = "A short piece is taken for the last",
+      withExceptions = AssertionError.class)
+  void aRequestBehindAShortPieceFollowsALostEventHoweverLongTheLinkStalls() {
+    String path = "/" + "x".repeat(100);
+    watcher.likeGo = true;
+    watcher.outcomes(exists(path, true), get("/b", true));
+    watcher.stopReading();
+    writer.must(create(path, PERSISTENT));
+    loseTheConnection(false);
+
+    watcher.connect(2);
+    Op secondPiece = watcher.setWatches(NONE, List.of(path), NONE);
+    watcher.stopReading();
+    int firstPiece = watcher.send(watcher.setWatches(List.of("/b"), NONE, NONE));
+    rig.runFor(ofMillis(100));
+    int read = watcher.send(exists(path, false));
+    rig.runFor(ofSeconds(6));
+    watcher.resumeReading();
+    watcher.reply(firstPiece);
+    watcher.must(secondPiece);
+
+    assertThat(watcher.transcript()).containsSequence("CREATED " + path, "reply " + read);
+  }
+
+  /** Its first piece is the whole list of a client that has had the event, and is owed the next. */
+  @Test
+  @ExpectedToFail(
+      value = "A short piece is taken for the last",
+      withExceptions = AssertionError.class)
+  void noPauseBetweenTinyPiecesEndsTheListIfAnEventWasLostOnItsWay() {
+    watcher.must(get("/a", true), get("/b", true));
+    watcher.stopReading();
+    writer.must(set("/a", "v"));
+    loseTheConnection(false);
+    writer.must(set("/b", "v"));
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/b"), NONE, NONE));
+    rig.runFor(ofMillis(400));
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
   }
 
   /** The two reads have one zxid, so the tally has a watch that the client never had. */
