@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Ancestry.Cause;
 import io.signalbox.server.schema.NameOffsets;
+import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Branching;
 import java.nio.ByteBuffer;
@@ -67,6 +68,21 @@ class AncestryTest {
       offsets = next;
     }
     assertThat(offsets.steps()).hasSize(16);
+  }
+
+  @Test
+  void aStoreThatIsKnownToBeSetBackExpiresItsClientsThoughItsVersionsWentOn() {
+    Rig rig = new Rig(1, 1);
+    Client old = rig.connect(0);
+    rig.server(0).kill();
+    BlockingStore store = ChangeStreamTest.blockingStore(rig, rig.clientLoop);
+
+    Branching.afterSetBack(store, false, 40_000, NOW);
+
+    int server = rig.startServer();
+    rig.runFor(ofSeconds(1));
+    assertThat(old.connect(server)).isFalse();
+    assertThat(store.look(ReadView::version)).isLessThan(root.ceilingAt(NOW));
   }
 
   @Test

@@ -1,9 +1,13 @@
 package io.signalbox.cli.transfer;
 
+import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.store.ClusterOptions;
+import io.signalbox.server.transfer.Branching;
 import io.signalbox.server.transfer.Move;
+import java.time.Instant;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code signalbox reopen}. */
 @Command(
@@ -15,12 +19,32 @@ import picocli.CommandLine.Mixin;
 public final class ReopenCommand implements Runnable {
   @Mixin private ClusterOptions cluster;
 
+  /**
+   * Makes a store safe that was set back behind Signalbox's back. It is off because it ends every
+   * session. Give it after fdbrestore, or on an old copy of a disk. Nothing was measured. See
+   * journal/bug-a-session-outlives-lost-history.md.
+   */
+  @Option(
+      names = "--set-back",
+      description =
+          "The store was put back to an earlier state, by fdbrestore or an old disk, and no server has run since. Ends the sessions, and jumps ahead as a restore does.")
+  private boolean wasSetBack;
+
   @Override
   public void run() {
     Report report = new Report();
     try (Target target = new Target(cluster.configuration())) {
+      if (wasSetBack) {
+        if (target.watchForServers().getAsBoolean()) {
+          throw new CommandFailure(
+              "a server is running, and nothing was changed: stop every server first");
+        }
+        boolean zxidsWentBack = !cluster.configuration().usesFoundationDb();
+        Branching.afterSetBack(
+            target.blocking(), zxidsWentBack, target.longestTimeoutMillis(), Instant.now());
+      }
       report.say(
-          Move.reopen(target.blocking())
+          Move.reopen(target.blocking()) || wasSetBack
               ? "The store is open again. Start its servers"
               : "The store was not stopped, and was left as it is");
     }

@@ -124,7 +124,13 @@ public final class RestoreCommand implements Runnable {
     }
     Instant now = Instant.now();
     Moment known = tree.knownThrough();
-    var note = new BackupNote(Instant.ofEpochMilli(known.millis()), true, tree.ancestry());
+    var note =
+        new BackupNote(
+            Instant.ofEpochMilli(known.millis()),
+            true,
+            tree.ancestry(),
+            tree.longestTimeoutMillis(),
+            Optional.empty());
     Recovery.Plan plan =
         recovery
             .plan(

@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
  * @param knownThrough the archive's end, unless a gap or damage comes first
  */
 public record PastTree(
-    Iterable<Item> items, int ephemerals, Moment knownThrough, Ancestry ancestry) {
+    Iterable<Item> items,
+    int ephemerals,
+    Moment knownThrough,
+    Ancestry ancestry,
+    int longestTimeoutMillis) {
   /**
    * For a zxid that {@link Archive#zxidOf} gave.
    *
@@ -50,7 +54,8 @@ public record PastTree(
                 .iterator(),
         ephemerals,
         end,
-        note.ancestry());
+        note.ancestry(),
+        note.longestTimeoutMillis());
   }
 
   private static PastNode raised(PastNode node, @Nullable PastNode last, Highest highest) {

@@ -50,6 +50,21 @@ public record Branching(long aboveZxid, Ancestry ancestry, int longestTimeoutMil
   }
 
   /**
+   * Does it all for a store that an operator has set back, and on which no server has run since.
+   *
+   * @param zxidsWentBack false if the store's versions have gone on rising, as after fdbrestore
+   */
+  public static void afterSetBack(
+      BlockingStore store, boolean zxidsWentBack, int maxTimeoutMillis, Instant now) {
+    long keptZxid = store.look(Move.Standing::in).lastSign();
+    Branching branching = store.look(view -> afterLoss(view, keptZxid, now));
+    if (zxidsWentBack) {
+      store.skipPast(branching.aboveZxid);
+    }
+    store.transact(view -> view, (view, into) -> branching.write(view, maxTimeoutMillis, into));
+  }
+
+  /**
    * No session from before it can be resumed, and no ephemeral is created until the clients of the
    * lost history have stopped trusting theirs.
    *

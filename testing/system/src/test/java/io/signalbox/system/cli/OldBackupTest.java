@@ -1,5 +1,6 @@
 package io.signalbox.system.cli;
 
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.system.Launcher;
@@ -7,14 +8,19 @@ import io.signalbox.system.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A backup outlives the version that made it. Each file here was written by the commit in its name,
- * and must never be made again. The text beside it is what a stock client saw on that commit.
+ * and must never be made again. The text beside the first is what a stock client saw on that
+ * commit.
  */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @SuppressWarnings("try") // ZooKeeper's close can be interrupted.
@@ -48,6 +54,36 @@ class OldBackupTest {
       }
       assertThat(Clients.exists(servers, "/lock")).isFalse();
       Trees.checkThatEachKindOfNodeStillWorks(servers);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cb78f24f, 1835008, 1799485244258", "d1f56b7f, 1310720, 1799485249622"})
+  void thoseOfLaterReleasesRestoreAfterADisaster(String commit, long czxid, long mtime)
+      throws Exception {
+    Path file = Files.copy(BACKUPS.resolve(commit + ".bak"), directory.resolve("backup"));
+    try (var cluster = LocalCluster.up(directory.resolve("cluster"), 1, 1)) {
+      // The options make it independent of the date.
+      assertThat(
+              Launcher.run(
+                      "restore",
+                      "--above=0x10000000000",
+                      "--counter-margin=100",
+                      "--dir",
+                      cluster.directory(),
+                      file)
+                  .orThrow())
+          .contains("9 nodes (1 ephemeral) and 1 sessions");
+
+      try (ZooKeeper client = Clients.connect(cluster.connectString())) {
+        Stat stat = new Stat();
+        assertThat(client.getData("/jobs", false, stat)).asString().isEqualTo("set once");
+        assertThat(stat.getCzxid()).isEqualTo(czxid);
+        assertThat(stat.getMtime()).isEqualTo(mtime);
+        assertThat(client.getChildren("/jobs", false)).hasSize(3);
+        assertThat(client.create("/jobs/", null, OPEN_ACL_UNSAFE, CreateMode.PERSISTENT_SEQUENTIAL))
+            .isEqualTo("/jobs/0000000103");
+      }
     }
   }
 }
