@@ -24,7 +24,7 @@ public record Branching(long aboveZxid, Ancestry ancestry, int longestTimeoutMil
    * @param keptZxid through which the history is whole
    */
   public static Branching afterLoss(ReadView view, long keptZxid, Instant now) {
-    Ancestry old = Ancestry.in(view).orElseGet(() -> Ancestry.first(keptZxid, now));
+    Ancestry old = view.get(Ancestry.stored()).orElseGet(() -> Ancestry.first(keptZxid, now));
     long keptMillis =
         view.get(view.tables().expiry().membership()).ticks().stream()
             .filter(tick -> tick.versionstamp() <= keptZxid)
