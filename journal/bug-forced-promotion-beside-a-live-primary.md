@@ -10,11 +10,14 @@ A model, testing the standby, slowed its link by 2 s. `promote --primary-is-down
 |---|---|
 | Watch the state for longer. | A step after a failure takes many round trips, and a copy takes minutes. |
 | Refuse while the state's time is recent. | It compares two machines' clocks, and has the same hole. |
-| **The standby asks the primary four times a second, without waiting, and counts the answers in its own store.** | Chosen. A slow link or disk delays them, but does not space them out. |
+| **The standby probes the primary twice a second, without waiting, and counts its signs of life in its own store.** | Chosen. A slow link or disk delays them, but does not space them out. |
 
 **Fix.** `Silence` must last for 5 s, during which the command also tries the primary itself. A gap of over 3 s between two looks begins it afresh, since a paused machine pauses the standby's process too.
 It is checked again after the deciding transaction has its version, and that conflicts with the count. So a later pause outdates the transaction.
 
-**Cost.** It waits 5 s in place of 4.5 s, and also where the primary's file is missing. The standby commits four more small transactions a second. A primary that is wholly cut off still rests on the operator's word.
+**A wrong guess.** At first any answer counted. A model that tested the operator's tools killed three of six store nodes: the rest answer, but cannot be read whole or stopped, so neither kind of promotion went ahead, as in 0.4.
+A sign of life (`Pulse`) is now that the store reads and writes a sample of keys, or that a server has ticked. `itIsTakenIfThePrimarysStoreAnswersButDoesNotServe` shows it.
+
+**Cost.** It waits 5 s in place of 4.5 s, and also where the primary's file is missing. The standby commits two more small transactions a second in the primary, and four in its own store. A primary that is wholly cut off still rests on the operator's word.
 
 **Tests.** `CheckedPromotionTest.theOperatorsWordIsNotTakenWhileThePrimaryAnswersTheStandby` and `aSilenceDoesNotCountIfItsObserverWasPausedSince`.

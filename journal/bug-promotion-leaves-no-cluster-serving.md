@@ -20,6 +20,6 @@ A promotion now holds the standby's lock for long while the primary serves. So i
 
 **A wrong guess.** Over a link that was slow by 2 s, our first version had not ended after 150 s. It might have committed the stop and nothing after it. It now refuses a primary whose look takes over 2.5 s.
 
-**Cost.** A planned promotion reads both trees: 22 s for 160,000 nodes on four busy cores, with 500 ms added to each sync of the standby (one run). It no longer ends if the standby is slower than the writers.
+**Cost.** A planned promotion reads both trees: 2 s for 100,000 nodes on four busy cores, and 22 s for 160,000 with 500 ms added to each sync of the standby (one run each). It no longer ends if the standby is slower than the writers.
 
 **Test.** `CheckedPromotionTest`. The simulator's `--readers` compares under load and faults, and fails on a false alarm too.

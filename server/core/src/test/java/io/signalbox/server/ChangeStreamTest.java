@@ -188,7 +188,9 @@ class ChangeStreamTest {
     Author author = new Author(Author.Kind.RESTORE, 0, "root", "host");
     List<PutBack> nodes =
         Stream.of("/gone", "/gone/child", "/kept")
-            .map(path -> new PutBack(path, old, Acls.OPEN, Lifespan.UNLIMITED, 7, 3, 40, true))
+            .map(
+                path ->
+                    new PutBack(path, old, Acls.OPEN, Lifespan.UNLIMITED, 7, 3, 40, true, false))
             .toList();
     QuotaCache quotas = store.newQuotaCache();
     assertThat(

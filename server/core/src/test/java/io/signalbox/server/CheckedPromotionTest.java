@@ -9,13 +9,16 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.signalbox.contract.Key;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.StandbyTable.Trust;
+import io.signalbox.server.standby.Pulse;
 import io.signalbox.server.standby.Silence;
 import io.signalbox.server.standby.Standby;
 import io.signalbox.server.transfer.BlockingStore;
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -132,7 +135,11 @@ class CheckedPromotionTest {
   @ParameterizedTest
   @ValueSource(ints = {40, 1000})
   void theOperatorsWordIsNotTakenWhileThePrimaryAnswersTheStandby(int delayMillis) {
-    var _ = Silence.breakWhileAnswered(regions.far(ofMillis(delayMillis)), regions.near());
+    var _ =
+        Pulse.relay(
+            regions.far(ofMillis(delayMillis)),
+            regions.near(),
+            regions.primary.simulation.random());
 
     assertThatThrownBy(() -> regions.promotion().afterLosing(Duration.ZERO, listen()))
         .hasMessageContaining("it is not down");
@@ -146,7 +153,8 @@ class CheckedPromotionTest {
     assertThat(silence.holds()).isTrue();
     // The machine of both commands stands still, and the link heals meanwhile.
     regions.second.runFor(ofSeconds(60));
-    var _ = Silence.breakWhileAnswered(regions.far(ofSeconds(1)), regions.near());
+    var _ =
+        Pulse.relay(regions.far(ofSeconds(1)), regions.near(), regions.primary.simulation.random());
 
     assertThatThrownBy(() -> regions.promotion().afterLosing(Duration.ZERO, silence))
         .hasMessageContaining("it is not down");
@@ -157,6 +165,22 @@ class CheckedPromotionTest {
     assertThatThrownBy(() -> regions.promotion().afterStopping(regions.far(ofSeconds(2))))
         .hasMessageContainingAll("too slowly", "left as it is");
     client.must(create("/still-serves", PERSISTENT));
+  }
+
+  /** A part of its keys can be read no more, or only written no more. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itIsTakenIfThePrimarysStoreAnswersButDoesNotServe(boolean isReadable) {
+    var _ = Pulse.relay(regions.far(), regions.near(), regions.primary.simulation.random());
+    regions.primary.runFor(ofSeconds(2));
+    regions.primary.server(0).kill();
+    regions.primary.server(1).kill();
+    assertThat(listen().holds()).isFalse();
+    Predicate<Key> isLost = key -> key.group().hashCode() % 2 == 0;
+    regions.primary.store.setPartialOutage(isReadable ? _ -> false : isLost, isLost);
+    regions.primary.runFor(ofSeconds(2));
+
+    assertThat(regions.promotion().afterLosing(Duration.ZERO, listen()).isNew()).isTrue();
   }
 
   private Silence listen() {

@@ -316,6 +316,60 @@ class UndoTest {
     assertThat(worker.call(create("/q/box/", SEQUENTIAL)).path()).isGreaterThan(given);
   }
 
+  @Test
+  void aContainerThatHasComeBackWaitsForItsChildren() throws IOException {
+    worker.must(Client.container("/q/box"), create("/q/box/a", PERSISTENT));
+    before = archiving.catchUp();
+    culprit.must(Client.multi(delete("/q/box/a"), delete("/q/box")));
+    assertThatThrownBy(
+            () ->
+                undo("/q", culprits, false)
+                    .run(
+                        OPERATOR,
+                        told -> {
+                          if (told.done() > 0) {
+                            Regions.KILL.run();
+                          }
+                        }))
+        .isInstanceOf(Regions.Killed.class);
+    awaitReaper();
+    assertThat(children("/q")).contains("box");
+
+    run(undo("/q", culprits, false));
+    worker.must(delete("/q/box/a"));
+    awaitReaper();
+    assertThat(children("/q")).doesNotContain("box");
+  }
+
+  @Test
+  void aJobComesBackThoughAnotherHasHadItsNameInAQueueThatWasMadeAnew() {
+    deleteAll();
+    worker.must(
+        create("/q", PERSISTENT),
+        create("/q/", "other".getBytes(UTF_8), SEQUENTIAL),
+        create("/q/", "job1".getBytes(UTF_8), SEQUENTIAL),
+        delete(job(0)),
+        delete(job(1)));
+    run(undo("/q", culprits, false));
+    assertThat(children("/q")).containsExactly("0000000000", "0000000002");
+
+    worker.must(delete(job(0)));
+    run(undo("/q", culprits, false));
+    assertThat(children("/q")).containsExactly("0000000002");
+  }
+
+  @Test
+  @ExpectedToFail("An undo gives no node another name.")
+  void aJobComesBackWhileAnotherHasItsName() {
+    deleteAll();
+    worker.must(create("/q", PERSISTENT), create("/q/", "other".getBytes(UTF_8), SEQUENTIAL));
+    run(undo("/q", culprits, false));
+
+    assertThat(children("/q"))
+        .map(name -> worker.call(get("/q/" + name, false)).text())
+        .contains("job0", "other");
+  }
+
   private void awaitReaper() {
     rig.runFor(Duration.ofSeconds(30));
   }

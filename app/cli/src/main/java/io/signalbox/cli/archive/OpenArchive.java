@@ -29,6 +29,7 @@ public final class OpenArchive {
   /** An archiver that runs is no further behind than this. */
   private static final Duration LAG = Duration.ofSeconds(2);
 
+  private static final Duration MAX_SKEW = Duration.ofMinutes(1);
   private static final Duration POLL = Duration.ofMillis(50);
 
   private final Archive archive;
@@ -60,7 +61,13 @@ public final class OpenArchive {
   /** Reads an option's value, and tells the operator how it was understood. */
   public When when(String option, String text) {
     Times.Meaning meaning = times.parse(text);
+    archive.requireUndamagedAt(meaning.when());
     if (!meaning.when().isZxid()) {
+      if (When.time(times.now().plus(MAX_SKEW)).isBefore(archive.end())) {
+        throw new CommandFailure(
+            "the archive ends at %s, which is ahead of this machine's clock, so one of them has wrong times: name a zxid"
+                .formatted(archive.end()));
+      }
       String zone = meaning.assumedZone().map(it -> ", assuming the time zone " + it).orElse("");
       System.err.println("signalbox: " + option + " is " + show(meaning.when().value()) + zone);
     }

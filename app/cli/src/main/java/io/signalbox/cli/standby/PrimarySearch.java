@@ -6,9 +6,11 @@ import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.cli.transfer.Target;
 import io.signalbox.foundationdb.FoundationDbException;
 import io.signalbox.server.standby.Promotion;
+import io.signalbox.server.standby.Pulse;
 import io.signalbox.server.transfer.TransferFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Tries to reach a standby's primary, on a thread of its own, until that answers. */
+/** Tries to reach a standby's primary, on a thread of its own, until that shows life. */
 final class PrimarySearch implements AutoCloseable {
   private sealed interface Outcome {}
 
@@ -66,7 +68,9 @@ final class PrimarySearch implements AutoCloseable {
    */
   @Nullable Target await(Duration patience, Consumer<String> otherwise) {
     var silent =
-        new Missed("the primary's store has not answered for %d s".formatted(patience.toSeconds()));
+        new Missed(
+            "the primary's store has not answered, or not served, for %d s"
+                .formatted(patience.toSeconds()));
     long leftNanos = startNanos + patience.toNanos() - System.nanoTime();
     try {
       return switch (search
@@ -92,6 +96,10 @@ final class PrimarySearch implements AutoCloseable {
   }
 
   private static Outcome ask(Target target, Path location, Promotion promotion) {
+    var sign = new CompletableFuture<Boolean>();
+    var pulse = Pulse.of(target.blocking(), new SecureRandom(), () -> sign.complete(true));
+    var _ = target.await(() -> sign);
+    pulse.cancel(false);
     while (true) {
       try {
         if (promotion.follows(target.blocking())) {

@@ -9,7 +9,7 @@ import io.signalbox.cli.transfer.LagReport;
 import io.signalbox.cli.transfer.Report;
 import io.signalbox.cli.transfer.Spool;
 import io.signalbox.cli.transfer.Target;
-import io.signalbox.server.standby.Silence;
+import io.signalbox.server.standby.Pulse;
 import io.signalbox.server.standby.Standby;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Progress;
@@ -99,7 +99,7 @@ public final class StandbyCommand implements Runnable {
                 new SecureRandom(),
                 host);
         standby.start();
-        var pulse = Silence.breakWhileAnswered(source.blocking(), own.blocking());
+        var pulse = Pulse.relay(source.blocking(), own.blocking(), new SecureRandom());
         Standby.End end = follow(standby, own, report);
         pulse.cancel(false);
         switch (end) {

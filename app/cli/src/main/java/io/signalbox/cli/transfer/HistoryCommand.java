@@ -117,6 +117,9 @@ public final class HistoryCommand implements Callable<Integer> {
     } finally {
       out.flush();
     }
+    if (out.checkError()) {
+      throw new CommandFailure("the list is not whole, since its output could not be written");
+    }
     System.err.printf("signalbox: %,d change%s; %s%n", listed, listed == 1 ? "" : "s", span);
     boolean endsEarly =
         open.now().isAfter(archive.end()) && (to == null || last.isAfter(archive.end()));
@@ -129,6 +132,9 @@ public final class HistoryCommand implements Callable<Integer> {
   }
 
   private void print(NodeChange change) {
+    if (change.effect() instanceof NodeChange.RulesSet) {
+      return;
+    }
     if (listed++ == 0 && !json) {
       out.printf(COLUMNS, "TIME", "ZXID", "SESSION", "USER", "ADDRESS", "CHANGE", "PATH");
     }
@@ -171,6 +177,7 @@ public final class HistoryCommand implements Callable<Integer> {
       case NodeChange.Deleted _ -> "delete";
       case NodeChange.CounterRaised _ -> "skip";
       case NodeChange.MadePersistent _ -> "persist";
+      case NodeChange.RulesSet _ -> throw new IllegalArgumentException("an order changes no node");
     };
   }
 

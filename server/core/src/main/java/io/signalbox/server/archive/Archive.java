@@ -24,6 +24,10 @@ public final class Archive {
   private final Consumer<Progress> progress;
   private final List<Manifest.Run> runs;
   private final Moment end;
+
+  /** What is wrong with the newest file, if it does not say where the archive ends. */
+  private final Optional<String> lostEnd;
+
   private long changesRead;
   private long itemsRead;
 
@@ -35,7 +39,17 @@ public final class Archive {
     this.folder = folder;
     this.progress = progress;
     this.runs = Manifest.read(folder).runs();
-    this.end = Segment.open(folder, runs.getLast().segments().getLast()).end();
+    Moment last = runs.getLast().segments().getLast();
+    String damage = null;
+    try {
+      last = Segment.open(folder, last).end();
+    } catch (TransferFailure failure) {
+      damage = failure.getMessage();
+      // So whoever reads to the end meets the damage.
+      last = new Moment(last.zxid() + 1, last.millis());
+    }
+    this.end = last;
+    this.lostEnd = Optional.ofNullable(damage);
   }
 
   /** The same archive as it is now. */
@@ -50,6 +64,13 @@ public final class Archive {
 
   public Moment end() {
     return end;
+  }
+
+  /** Throws if the moment may lie in a newest file that cannot be read. */
+  public void requireUndamagedAt(When when) {
+    if (lostEnd.isPresent() && !when.isBefore(end)) {
+      throw new TransferFailure(lostEnd.get());
+    }
   }
 
   /** Those in which a change after one moment, and through the other, may lie. */
@@ -75,7 +96,7 @@ public final class Archive {
       List<Moment> starts = run.segments();
       for (int i = 0; i < starts.size() && !through.isBefore(starts.get(i)); i++) {
         Moment next = i + 1 < starts.size() ? starts.get(i + 1) : endOf(run);
-        if (after.isBefore(next)) {
+        if (after.isBefore(next) && !through.equals(When.zxid(starts.get(i).zxid()))) {
           Segment segment = Segment.open(folder, starts.get(i));
           if (segment.end().zxid() < next.zxid()) {
             throw folder.damage(Segment.nameOf(segment.start()), "it is an older, shorter copy");
@@ -92,6 +113,7 @@ public final class Archive {
 
   /** The last zxid of a moment. It throws unless the archive can show the tree of that moment. */
   public long zxidOf(When when) {
+    requireUndamagedAt(when);
     if (when.isAfter(end)) {
       throw new TransferFailure(
           "%s is after the archive's end, which is %s: is its archiver running?"

@@ -42,6 +42,10 @@ final class ArchiveWriter {
   private Segment segment = new Segment(new Moment(0, 0), new Moment(0, 0), 0);
 
   private boolean isSound;
+
+  /** The latest time of a change or a file. That of the end may be later, and go back. */
+  private long floorMillis;
+
   private @Nullable CompletableFuture<Base.Written> copying;
   private long baseDueMillis;
   private long changesUntilBase = FEWEST_CHANGES;
@@ -59,6 +63,10 @@ final class ArchiveWriter {
 
   Moment end() {
     return segment.end();
+  }
+
+  long floorMillis() {
+    return floorMillis;
   }
 
   StreamPosition position() {
@@ -102,9 +110,13 @@ final class ArchiveWriter {
   void beginRun(long sharedZxid, long stream, Ancestry branch, StreamPosition position, long millis)
       throws IOException {
     Moment start = new Moment(position.zxid(), millis);
+    floorMillis = millis;
     Manifest before = manifest;
     if (!before.runs().isEmpty()) {
-      Moment end = sharedZxid < end().zxid() ? lastMomentThrough(sharedZxid) : end();
+      Moment end =
+          sharedZxid < end().zxid()
+              ? lastMomentThrough(sharedZxid)
+              : new Moment(end().zxid(), Math.min(millis, end().millis()));
       before = before.endedAt(end);
       host.warn("the archive has %s, and starts a new base".formatted(new Gap(end, start)));
     }
@@ -116,7 +128,11 @@ final class ArchiveWriter {
     host.say("Archiving every change after " + start);
   }
 
-  void append(List<NodeChange> changes, StreamPosition through, long millis) throws IOException {
+  void append(List<NodeChange> changes, StreamPosition through, long millis, long newFloorMillis)
+      throws IOException {
+    floorMillis = newFloorMillis;
+    // The clock may have gone back.
+    baseDueMillis -= Math.max(0, end().millis() - millis);
     segment = segment.append(folder, changes, new Moment(through.zxid(), millis));
     changesUntilBase -= changes.size();
     if (copying == null && (millis >= baseDueMillis || changesUntilBase < 0)) {
@@ -127,6 +143,19 @@ final class ArchiveWriter {
     }
     if (segment.length() > SEGMENT_BYTES) {
       beginSegment();
+    }
+  }
+
+  /** The files go first, since a full disk has no room for another manifest. */
+  void deleteOldFiles(long nowMillis) throws IOException {
+    Manifest kept = manifest.since(nowMillis - keep.toMillis());
+    Set<String> old = new TreeSet<>(manifest.files());
+    old.removeAll(kept.files());
+    for (String name : old) {
+      folder.delete(name);
+    }
+    if (!old.isEmpty()) {
+      publish(kept);
     }
   }
 
@@ -148,9 +177,15 @@ final class ArchiveWriter {
   private void reopen(Manifest.Run run) throws IOException {
     Moment start = run.segments().getLast();
     segment = new Segment(start, start, 0);
+    floorMillis = start.millis();
     try {
       segment = Segment.open(folder, start);
-      segment.read(folder, When.zxid(0), When.zxid(Long.MAX_VALUE), Runnable::run, _ -> {});
+      segment.read(
+          folder,
+          When.zxid(0),
+          When.zxid(Long.MAX_VALUE),
+          Runnable::run,
+          change -> floorMillis = change.millis());
       folder.truncate(Segment.nameOf(start), segment.length());
       isSound = true;
     } catch (TransferFailure damage) {
@@ -169,7 +204,7 @@ final class ArchiveWriter {
 
   private void beginSegment() throws IOException {
     if (end().zxid() > segment.start().zxid()) {
-      segment = Segment.create(folder, end());
+      segment = Segment.create(folder, new Moment(end().zxid(), floorMillis));
       publish(manifest.withSegment(segment.start()));
     }
   }
@@ -185,8 +220,8 @@ final class ArchiveWriter {
     if (base.zxid() < manifest.runs().getLast().start().zxid()) {
       scheduleBase(0, 0);
     } else if (base.zxid() <= end().zxid()) {
-      Moment moment = new Moment(base.zxid(), end().millis());
-      publish(manifest.withBase(moment).since(end().millis() - keep.toMillis()));
+      Moment moment = new Moment(base.zxid(), floorMillis);
+      publish(manifest.withBase(moment).since(floorMillis - keep.toMillis()));
       Set<String> listed = manifest.files();
       for (String name : ownFiles()) {
         if (!listed.contains(name)) {

@@ -1,8 +1,10 @@
 package io.signalbox.server.archive;
 
+import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.ChangeStream.Cursor;
+import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.schema.StreamPosition;
 import io.signalbox.server.schema.TransactionBuilder;
@@ -41,6 +43,7 @@ public final class Archiver {
   private final StreamReader reader;
   private final ArchiveWriter archive;
   private final InstantSource clock;
+  private final ArchiveClock times;
   private final RandomGenerator random;
   private final Host host;
   private final long id;
@@ -74,6 +77,7 @@ public final class Archiver {
     this.archive = new ArchiveWriter(folder, keep, host);
     this.branch = archive.branch();
     this.clock = clock;
+    this.times = new ArchiveClock(archive.floorMillis(), host::warn);
     this.random = random;
     this.host = host;
     this.id = random.nextLong();
@@ -81,8 +85,9 @@ public final class Archiver {
 
   /** Becomes the stream's reader, and turns it on if need be. */
   public void start() throws IOException {
-    StreamState state = store.look(StreamState::in);
+    StreamState state = look();
     state.requireUsable();
+    times.pass(archive.end().millis());
     if (branch.filter(it -> !state.isClusterOf(it, archive.stream())).isPresent()
         || (branch.isEmpty() && state.version() < archive.end().zxid())) {
       throw new TransferFailure(
@@ -95,6 +100,7 @@ public final class Archiver {
       if (fork.isEmpty()) {
         store.transact(StreamState::in, this::takeOver);
         branch = branch.or(state::ancestry);
+        archive.deleteOldFiles(times.agreedMillis());
         host.say("Going on from " + archive.end());
         return;
       }
@@ -118,6 +124,7 @@ public final class Archiver {
       host.warn(
           "the changes that the store kept do not follow on from this archive, and are dropped");
     }
+    archive.deleteOldFiles(times.agreedMillis());
     beginRun(fork);
   }
 
@@ -130,8 +137,7 @@ public final class Archiver {
    */
   public boolean step() throws IOException {
     long askedMillis = clock.millis();
-    StreamState look = store.await(store.beginToLook(StreamState::in));
-    long answeredMillis = clock.millis();
+    StreamState look = look();
     OptionalLong fork = forkIn(look);
     if (lossAt(fork).orElse(null) instanceof String loss) {
       host.warn(loss);
@@ -160,9 +166,12 @@ public final class Archiver {
     // The zxids after a stopped store's last change may be given out by another.
     StreamPosition through = look.isStopped() ? stretch.afterLastChange() : stretch.through();
     boolean hasCaughtUp = through.equals(look.end());
-    long millis = putTimesInOrder(stretch.changes(), answeredMillis);
-    archive.append(
-        stretch.changes(), through, hasCaughtUp ? Math.max(millis, askedMillis) : millis);
+    stretch.changes().replaceAll(times::putInOrder);
+    if (look.format() < Release.FORMAT_0_5) {
+      stretch.changes().replaceAll(NodeChange::withOneTime);
+    }
+    long millis = hasCaughtUp ? times.caughtUp() : times.floorMillis();
+    archive.append(stretch.changes(), through, millis, times.floorMillis());
     inheritedMaxBytes = hasCaughtUp ? 0 : inheritedMaxBytes;
     readBytes = hasCaughtUp ? look.readers().appendedBytes() : readBytes + stretch.bytes();
 
@@ -266,26 +275,27 @@ public final class Archiver {
             ChangeStream.join(cursor, state.readers(), into);
           }
         });
-    StreamState look = store.look(StreamState::in);
+    StreamState look = look();
     readBytes = look.readers().appendedBytes();
-    long millis = Math.max(clock.millis(), archive.end().millis());
+    times.pass(times.agreedMillis());
+    long millis = times.floorMillis();
     archive.beginRun(fork.orElse(Long.MAX_VALUE), cursor.stream(), present, look.end(), millis);
     branch = Optional.of(present);
     cursorZxid = 0;
   }
 
-  /**
-   * Servers' clocks differ. So each change's time is moved, if need be, to no earlier than the last
-   * one's, and no later than when the archiver knew of it.
-   *
-   * @return the last time
-   */
-  private long putTimesInOrder(List<NodeChange> changes, long knownMillis) {
-    long millis = archive.end().millis();
-    for (int i = 0; i < changes.size(); i++) {
-      millis = Math.max(millis, Math.min(changes.get(i).millis(), knownMillis));
-      changes.set(i, changes.get(i).at(millis));
-    }
-    return millis;
+  /** It also reads the clocks. */
+  private StreamState look() {
+    record Seen(StreamState state, List<ExpiryIndex.LastTick> ticks) {}
+    long askedMillis = clock.millis();
+    Seen seen =
+        store.await(
+            store.beginToLook(
+                view ->
+                    new Seen(
+                        StreamState.in(view),
+                        view.get(view.tables().expiry().membership()).ticks())));
+    times.note(askedMillis, clock.millis(), seen.ticks);
+    return seen.state;
   }
 }

@@ -67,6 +67,9 @@ public final class Subtree {
 
   void apply(NodeChange change) {
     String path = change.path();
+    if (change.effect() instanceof NodeChange.RulesSet(byte[] bytes)) {
+      rules = bytes.length == 0 ? Optional.empty() : Optional.of(new Item.Rules(bytes));
+    }
     if (!contains(root, path)) {
       return;
     }

@@ -10,6 +10,7 @@ import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.tree.PutBack;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,6 +56,12 @@ public final class UndoPlan {
 
   /** In a copy elsewhere: what some restore has created there, and what has become of that. */
   private final Set<String> copied = new HashSet<>();
+
+  /** As of the last {@link #verdicts}. */
+  private final Set<String> parentsOfWanted = new HashSet<>();
+
+  /** The paths at which another job is, which only has the name of the one that was there. */
+  private final Set<String> namesakes = new HashSet<>();
 
   private Deletions deletedCopies;
   private boolean hasBegun;
@@ -118,7 +125,11 @@ public final class UndoPlan {
     if (change.author().kind() == Author.Kind.RESTORE
         && change.effect() instanceof NodeChange.Created) {
       deletions.noteReturn(change.path());
-    } else if (isDeletion(change) && then.containsKey(change.path())) {
+    } else if (isNamesake(change)) {
+      namesakes.add(change.path());
+    } else if (isDeletion(change)
+        && then.containsKey(change.path())
+        && !namesakes.remove(change.path())) {
       boolean isOfSuccessor =
           deletions.isGone(change.path()) && deletions.fateOf(change.path()) == Fate.REAPED;
       selectedButYounger += isOfSuccessor && !hasBegun && request.choice().selects(change) ? 1 : 0;
@@ -152,7 +163,7 @@ public final class UndoPlan {
   /** Each path that the subtree had, after its parent. */
   Map<String, Verdict> verdicts() {
     Set<String> wanted = new HashSet<>();
-    Set<String> parentsOfWanted = new HashSet<>();
+    parentsOfWanted.clear();
     for (String path : paths.reversed()) {
       Fate fate = fateOf(path);
       if (now(path) == null
@@ -197,7 +208,8 @@ public final class UndoPlan {
             next.version(),
             next.aversion(),
             (creates && !old.isUnusedContainer()) || raises ? next.counter() : 0,
-            overwrites));
+            overwrites,
+            creates && parentsOfWanted.contains(path)));
   }
 
   /** Whether the node could be created now. The root's parent is the caller's concern. */
@@ -255,6 +267,18 @@ public final class UndoPlan {
 
   private @Nullable PastNode now(String path) {
     return target.nodes().get(request.targetOf(path));
+  }
+
+  /**
+   * A queue that was made anew gives its old names to new jobs. The same data may be the same job.
+   */
+  private boolean isNamesake(NodeChange change) {
+    return request.isInPlace()
+        && change.effect() instanceof NodeChange.Created job
+        && Paths.looksNumbered(change.path())
+        && then.get(change.path()) instanceof PastNode old
+        && !Arrays.equals(old.data(), job.data().bytes())
+        && deletions.fateOf(Paths.parent(change.path())) != Fate.NEVER_DELETED;
   }
 
   private static boolean isSet(NodeChange change) {

@@ -5,6 +5,7 @@ import io.signalbox.runtime.Release;
 import io.signalbox.server.audit.AuditEvent;
 import io.signalbox.server.inspect.Ids;
 import io.signalbox.server.schema.BackupChangeLog;
+import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.RuleTable;
@@ -69,7 +70,7 @@ public record Controls(
           Rule.Limit limit =
               wanted.over(
                   rules.find(Rule.Limit.class, wanted.subject()).orElse(wanted), view.version());
-          write(rules.with(limit), into);
+          write(rules.with(limit), view, into);
           return new Decision<>(limit, limit.subject().toString(), limit.bounds(), 0);
         });
   }
@@ -89,7 +90,7 @@ public record Controls(
     return order(
         "ban",
         (view, into) -> {
-          write(rulesToAddTo(view).with(ban), into);
+          write(rulesToAddTo(view).with(ban), view, into);
           return new Decision<>(ban, subject.toString(), "until " + until, 0);
         });
   }
@@ -158,7 +159,7 @@ public record Controls(
                 () ->
                     new TransferFailure(
                         "there is no %s on %s: see '%s list'".formatted(word, subject, word)));
-    write(rules.without(rule), into);
+    write(rules.without(rule), view, into);
     return new Decision<>(rule, subject.toString(), "", 0);
   }
 
@@ -175,7 +176,7 @@ public record Controls(
     return rulesIn(view);
   }
 
-  private static void write(Rules rules, TransactionBuilder into) {
+  private void write(Rules rules, ReadView view, TransactionBuilder into) {
     byte[] bytes = rules.encode();
     if (bytes.length > Limits.MAX_VALUE_BYTES) {
       throw new TransferFailure(
@@ -183,6 +184,7 @@ public record Controls(
               .formatted(rules.all().size() - 1));
     }
     RuleTable.writeRules(bytes, into);
+    ChangeStream.appendRules(bytes, clock.millis(), view, into);
   }
 
   /** An attempt whose outcome was unknown is recognised by its order. */

@@ -7,6 +7,7 @@ import io.signalbox.contract.Limits;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
+import io.signalbox.runtime.Release;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -213,6 +214,23 @@ public final class ChangeStream {
               LOGS.get(stripe), 0, entry.key().bytes(), entry.value()));
     }
     into.add(new Mutation.Add(TOTALS.get(stripe % TOTAL_STRIPES), weightBytes(entries)));
+  }
+
+  /** For a command's transaction that writes the rules. It may miss. */
+  public static void appendRules(
+      byte[] rules, long nowMillis, ReadView view, TransactionBuilder into) {
+    into.dependOn(Keyspace.backup());
+    if (mode(view.get(markers())) == Mode.ON
+        && StoredFormat.check(view).orElse(0) >= Release.FORMAT_0_5) {
+      var change =
+          new NodeChange(
+              Versionstamps.pending(0),
+              nowMillis,
+              Author.REAPER,
+              Paths.ROOT,
+              new NodeChange.RulesSet(rules));
+      append(List.of(change), view.version(), into);
+    }
   }
 
   /** Gives the parcel's name. */

@@ -7,9 +7,15 @@ import org.jspecify.annotations.Nullable;
  * One committed change to one node, as the {@link ChangeStream} has it. The steps of a multi share
  * a zxid. A parent's counters follow from its children's changes, and are not recorded.
  *
- * @param millis when it was decided, by a wall clock
+ * @param millis when it was decided, by a wall clock. An archive moves that into order
+ * @param nodeMillis the time that it gave its node
  */
-public record NodeChange(long zxid, long millis, Author author, String path, Effect effect) {
+public record NodeChange(
+    long zxid, long millis, Author author, String path, Effect effect, long nodeMillis) {
+  public NodeChange(long zxid, long millis, Author author, String path, Effect effect) {
+    this(zxid, millis, author, path, effect, millis);
+  }
+
   /** What was done. */
   public sealed interface Effect {}
 
@@ -42,6 +48,9 @@ public record NodeChange(long zxid, long millis, Author author, String path, Eff
   /** A restore has made a container or a TTL node persistent. It needs the format of 0.5. */
   public record MadePersistent() implements Effect {}
 
+  /** An operator has changed the limits and bans, and no node. It needs the format of 0.5. */
+  public record RulesSet(byte[] rules) implements Effect {}
+
   /**
    * A node's data.
    *
@@ -63,7 +72,14 @@ public record NodeChange(long zxid, long millis, Author author, String path, Eff
   }
 
   public NodeChange at(long otherMillis) {
-    return otherMillis == millis ? this : new NodeChange(zxid, otherMillis, author, path, effect);
+    return otherMillis == millis
+        ? this
+        : new NodeChange(zxid, otherMillis, author, path, effect, nodeMillis);
+  }
+
+  /** The format of 0.4 has room for only one time. */
+  public NodeChange withOneTime() {
+    return new NodeChange(zxid, millis, author, path, effect);
   }
 
   /** Whether it can have been made to that node, which may be {@link Node#NONE}. */
@@ -80,8 +96,8 @@ public record NodeChange(long zxid, long millis, Author author, String path, Eff
     return switch (effect) {
       case Created it ->
           new Node(
-              new Node.Identity(zxid, millis, it.owner, it.lifespan, it.aversion, it.acl),
-              Node.Content.of(zxid, millis, it.version, it.data.bytes),
+              new Node.Identity(zxid, nodeMillis, it.owner, it.lifespan, it.aversion, it.acl),
+              Node.Content.of(zxid, nodeMillis, it.version, it.data.bytes),
               it.childrenCreated == 0
                   ? Node.Children.NEVER_ANY
                   : Node.Children.NEVER_ANY.skipping(it.childrenCreated, zxid),
@@ -89,9 +105,10 @@ public record NodeChange(long zxid, long millis, Author author, String path, Eff
       case Deleted _ -> Node.NONE;
       case DataSet it -> {
         int version = Node.nextVersion(node.content().version()) + it.skippedVersions;
-        yield node.with(Node.Content.of(zxid, millis, version, it.data.bytes));
+        yield node.with(Node.Content.of(zxid, nodeMillis, version, it.data.bytes));
       }
       case AclSet it -> node.with(node.identity().withAcl(it.acl, it.aversion));
+      case RulesSet _ -> node;
       case MadePersistent _ -> node.with(node.identity().persistent());
       case CounterRaised(long by) -> node.with(node.children().skipping(by, zxid));
     };

@@ -10,6 +10,7 @@ import io.signalbox.server.schema.NodeChange.DataSet;
 import io.signalbox.server.schema.NodeChange.Deleted;
 import io.signalbox.server.schema.NodeChange.Effect;
 import io.signalbox.server.schema.NodeChange.MadePersistent;
+import io.signalbox.server.schema.NodeChange.RulesSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -26,9 +27,13 @@ public final class NodeChangeFormat {
   private static final byte EPHEMERAL_DELETED = 'E';
   private static final byte COUNTER_RAISED = 'R';
   private static final byte MADE_PERSISTENT = 'P';
+  private static final byte RULES_SET = 'O';
 
   /** In place of an author's kind, for that of the change before. */
   private static final byte SAME_AUTHOR = -1;
+
+  /** Before an author's kind, announces the node's time if that is another. */
+  private static final byte OWN_TIME = -2;
 
   /** More than a change's fields of a fixed size take. */
   private static final int FIXED_BYTES = 96;
@@ -42,6 +47,9 @@ public final class NodeChangeFormat {
     Author last = null;
     for (NodeChange change : changes) {
       out.putLong(change.zxid()).putLong(change.millis());
+      if (change.nodeMillis() != change.millis()) {
+        out.put(OWN_TIME).putLong(change.nodeMillis());
+      }
       if (change.author().equals(last)) {
         out.put(SAME_AUTHOR);
       } else {
@@ -66,10 +74,15 @@ public final class NodeChangeFormat {
       long zxid = Versionstamps.resolve(in.getLong(), firstVersionstamp);
       long millis = in.getLong();
       byte kind = in.get();
+      long nodeMillis = millis;
+      if (kind == OWN_TIME) {
+        nodeMillis = in.getLong();
+        kind = in.get();
+      }
       if (kind != SAME_AUTHOR) {
         author = new Author(kinds[kind], in.getLong(), text(in), text(in));
       }
-      into.add(new NodeChange(zxid, millis, author, text(in), effect(in)));
+      into.add(new NodeChange(zxid, millis, author, text(in), effect(in), nodeMillis));
     }
   }
 
@@ -89,6 +102,7 @@ public final class NodeChangeFormat {
             case Created created -> sizeBytes(created.data()) + created.acl().length;
             case DataSet set -> sizeBytes(set.data());
             case AclSet set -> set.acl().length;
+            case RulesSet set -> set.rules().length;
             case Deleted _, CounterRaised _, MadePersistent _ -> 0;
           };
     }
@@ -114,6 +128,7 @@ public final class NodeChangeFormat {
       case DataSet(Data data, int skipped) -> putData(out.put(DATA_SET), data).putInt(skipped);
       case AclSet(byte[] acl, int aversion) -> putBytes(out.put(ACL_SET), acl).putInt(aversion);
       case Deleted(boolean wasEphemeral) -> out.put(wasEphemeral ? EPHEMERAL_DELETED : DELETED);
+      case RulesSet(byte[] rules) -> putBytes(out.put(RULES_SET), rules);
       case MadePersistent _ -> out.put(MADE_PERSISTENT);
       case CounterRaised(long by) -> out.put(COUNTER_RAISED).putLong(by);
     }
@@ -134,6 +149,7 @@ public final class NodeChangeFormat {
       case DATA_SET -> new DataSet(data(in), in.getInt());
       case ACL_SET -> new AclSet(bytes(in, in.getInt()), in.getInt());
       case DELETED, EPHEMERAL_DELETED -> new Deleted(letter == EPHEMERAL_DELETED);
+      case RULES_SET -> new RulesSet(bytes(in, in.getInt()));
       case MADE_PERSISTENT -> new MadePersistent();
       case COUNTER_RAISED -> new CounterRaised(in.getLong());
       default -> throw new IllegalArgumentException("no effect has the letter " + letter);

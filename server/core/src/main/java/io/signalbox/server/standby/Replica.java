@@ -10,6 +10,7 @@ import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.RuleTable;
 import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.StandbyTable.State;
 import io.signalbox.server.schema.StandbyTable.Unfinished;
@@ -84,6 +85,9 @@ final class Replica {
 
   /** Null unless a part is not yet known to have committed. */
   private Draft.@Nullable Part sentPart;
+
+  /** Null unless an order has been drafted, and is in no transaction yet. */
+  private NodeChange.@Nullable RulesSet rules;
 
   /** As of all that has been drafted. */
   private State state;
@@ -380,6 +384,7 @@ final class Replica {
 
   private void applyNext(NodeChange change, Draft.Part part, long millis) throws Contradiction {
     part.applyNext();
+    rules = change.effect() instanceof NodeChange.RulesSet set ? set : rules;
     if (change.effect() instanceof NodeChange.Created created) {
       owners.note(created.owner());
       if (Paths.looksNumbered(change.path())) {
@@ -402,6 +407,7 @@ final class Replica {
           case NodeChange.Created it -> it.data().length() + it.acl().length;
           case NodeChange.DataSet it -> it.data().length();
           case NodeChange.AclSet it -> it.acl().length;
+          case NodeChange.RulesSet it -> it.rules().length;
           case NodeChange.Deleted _, NodeChange.CounterRaised _, NodeChange.MadePersistent _ -> 0;
         };
   }
@@ -411,6 +417,10 @@ final class Replica {
     quotas.write(builder);
     owners.write(builder);
     paces.write(builder);
+    if (rules != null) {
+      RuleTable.writeRules(rules.rules(), builder);
+      rules = null;
+    }
     StandbyTable.write(state, builder);
     store.tables().importLock().dependOn(builder);
     return builder;

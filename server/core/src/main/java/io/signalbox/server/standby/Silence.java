@@ -3,19 +3,17 @@ package io.signalbox.server.standby;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.StandbyTable.State;
-import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.TransferFailure;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
-import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 
 /**
- * Checks the operator's word that a primary is down, by listening for it in the standby's store. A
- * silence counts only while it is watched: whatever pauses its observer may have paused the
- * standby's process too (journal/bug-forced-promotion-beside-a-live-primary.md).
+ * Checks the operator's word that a primary is down, by listening for its {@link Pulse} in the
+ * standby's store. A silence counts only while it is watched: whatever pauses its observer may have
+ * paused the standby's process too (journal/bug-forced-promotion-beside-a-live-primary.md).
  */
 public final class Silence {
   /** A link on which an answer takes longer carries no change, since no version lasts so long. */
@@ -28,10 +26,14 @@ public final class Silence {
 
   private static final int MAX_PAUSES = 10;
 
+  /** A standby's time also moves on beside a store that only answers, but 0.4 has no other sign. */
   private record News(long pulse, long millis) {
     static News in(ReadView view) {
-      Optional<State> state = StandbyTable.state(view);
-      return new News(StandbyTable.pulse(view), state.map(State::millis).orElse(0L));
+      long pulse = StandbyTable.pulse(view);
+      Optional<State> state =
+          StandbyTable.state(view)
+              .filter(it -> pulse == 0 || it.verdict().trust() == StandbyTable.Trust.UNCHECKED);
+      return new News(pulse, state.map(State::millis).orElse(0L));
     }
   }
 
@@ -46,7 +48,7 @@ public final class Silence {
   /**
    * Begins to listen.
    *
-   * @param hasAnswered whether the primary has answered this process itself
+   * @param hasAnswered whether this process has had a sign of life itself
    */
   public Silence(
       BlockingStore store, InstantSource clock, Duration span, BooleanSupplier hasAnswered) {
@@ -56,22 +58,6 @@ public final class Silence {
     this.hasAnswered = hasAnswered;
     this.first = store.look(News::in);
     this.lookedMillis = clock.millis();
-  }
-
-  /**
-   * Notes in a standby's store whenever its primary answers, until the result is cancelled. No
-   * question waits for the last, so neither a slow link, a slow disk nor a new copy spaces them
-   * out.
-   */
-  public static Future<?> breakWhileAnswered(BlockingStore primary, BlockingStore store) {
-    return primary.repeat(
-        PERIOD, handle -> handle.freshVersion(answer -> answer.ifPresent(_ -> notePulse(store))));
-  }
-
-  private static void notePulse(BlockingStore store) {
-    TransactionBuilder pulse = new TransactionBuilder();
-    StandbyTable.notePulse(pulse);
-    var _ = store.begin((handle, done) -> handle.commit(pulse.toTransaction(0, 1), done::accept));
   }
 
   /** Waits until it has lasted for its whole span, up to now. It is false once it was broken. */

@@ -12,6 +12,7 @@ import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.PersistentWatchRegistry;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.ReapCandidates.Candidate;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.WatchFilter;
 import java.util.Arrays;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param aversion the same for its ACL
  * @param counter the least that its next sequential name is to have
  * @param overwrites whether a node that is there gets more than the counter
+ * @param awaitsChildren whether some are to follow, until when a new container must not be reaped
  */
 public record PutBack(
     String path,
@@ -36,7 +38,8 @@ public record PutBack(
     int version,
     int aversion,
     long counter,
-    boolean overwrites) {
+    boolean overwrites,
+    boolean awaitsChildren) {
 
   /**
    * One transaction, for a process that has no tail, and so looks for every watch and quota that
@@ -60,7 +63,13 @@ public record PutBack(
     }
     txn.nextSlot();
     nodes.forEach(node -> node.apply(txn));
-    return txn.finish(false);
+    TransactionBuilder builder = txn.finish(false);
+    for (PutBack node : nodes) {
+      if (node.awaitsChildren && node.lifespan.equals(Lifespan.CONTAINER)) {
+        view.tables().candidates().remove(Candidate.drafted(node.path, node.lifespan), builder);
+      }
+    }
+    return builder;
   }
 
   /** About what it adds to a transaction. */

@@ -1,0 +1,91 @@
+package io.signalbox.server.archive;
+
+import io.signalbox.server.schema.ExpiryIndex.LastTick;
+import io.signalbox.server.schema.NodeChange;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * Gives an archive's changes times that never go back, so that a time names one zxid. A time that
+ * is too high would move every later change with it. So it keeps none that only one clock has shown
+ * (journal/bug-a-wrong-clock-ruined-the-archive.md).
+ */
+final class ArchiveClock {
+  /** Clocks that are no further apart agree. */
+  private static final Duration MAX_SKEW = Duration.ofSeconds(5);
+
+  /** If no server has ticked in so many looks, none runs. */
+  private static final int QUIET_LOOKS = 5;
+
+  private final Consumer<String> warn;
+
+  /** No later change is earlier. */
+  private long floorMillis;
+
+  /** A time that two clocks had reached at the last look. */
+  private long agreedMillis;
+
+  private long askedMillis;
+  private long latestMillis;
+  private long lastTick;
+  private int quietLooks;
+  private boolean hasWarned;
+
+  /**
+   * @param floorMillis the latest time that the archive has given a change or a file
+   */
+  ArchiveClock(long floorMillis, Consumer<String> warn) {
+    this.floorMillis = floorMillis;
+    this.warn = warn;
+  }
+
+  /** Takes the servers' clocks from a look that lay between two times of the archiver's. */
+  void note(long asked, long answered, List<LastTick> ticks) {
+    long[] clocks =
+        LongStream.concat(
+                LongStream.of(asked), ticks.stream().flatMapToLong(it -> it.wallMillis().stream()))
+            .sorted()
+            .toArray();
+    long second = clocks[Math.max(0, clocks.length - 2)];
+    boolean agrees = Math.abs(asked - second) <= MAX_SKEW.toMillis();
+    long tick = ticks.stream().mapToLong(LastTick::versionstamp).max().orElse(0);
+    if (!agrees && !hasWarned && lastTick != 0 && tick != lastTick) {
+      hasWarned = true;
+      warn.accept(
+          "this machine's clock is %,d s from the servers', so the archive's times may be too early: set them right"
+              .formatted(Math.abs(asked - second) / 1000));
+    }
+    quietLooks = tick == lastTick ? Math.min(QUIET_LOOKS, quietLooks + 1) : 0;
+    lastTick = tick;
+    askedMillis = asked;
+    agreedMillis = agrees ? asked : second;
+    latestMillis = agrees ? answered : second;
+  }
+
+  long agreedMillis() {
+    return agreedMillis;
+  }
+
+  long floorMillis() {
+    return floorMillis;
+  }
+
+  /** The changes that are yet to come were made after this time. */
+  void pass(long millis) {
+    floorMillis = Math.max(floorMillis, Math.min(millis, agreedMillis));
+  }
+
+  /** Moves the next change to no earlier than the last, and no later than the look that had it. */
+  NodeChange putInOrder(NodeChange change) {
+    floorMillis = Math.max(floorMillis, Math.min(change.millis(), latestMillis));
+    return change.at(floorMillis);
+  }
+
+  /** The time of an archive that has all changes through the last look. It binds no later one. */
+  long caughtUp() {
+    pass(agreedMillis);
+    return Math.max(floorMillis, quietLooks == QUIET_LOOKS ? askedMillis : 0);
+  }
+}

@@ -1,0 +1,114 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.set;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.signalbox.server.archive.PastTree;
+import io.signalbox.server.archive.When;
+import io.signalbox.server.config.ServerSettings;
+import io.signalbox.server.control.Controls;
+import io.signalbox.server.schema.ItemId;
+import io.signalbox.server.tenants.Subject;
+import io.signalbox.server.transfer.Item;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * An archive gives the tree of the moment that is named, whatever has befallen its archiver since.
+ */
+class ArchivedMomentsTest {
+  private final Rig rig = new Rig(1);
+  private final Client client = rig.connect(0);
+  private final Archiving archiving = new Archiving(rig);
+  private When first;
+
+  @BeforeEach
+  void archive() throws IOException {
+    first = archiving.start().awaitBase().catchUp();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anArchiversClockThatWasAheadMovesNoChangeAndDeletesNoFile(boolean isRestarted)
+      throws IOException {
+    archiving.clockAhead = Duration.ofDays(8);
+    client.must(create("/during", PERSISTENT));
+    for (int i = 0; i < 15; i++) {
+      assertThat(archiving.step()).isTrue();
+    }
+    archiving.clockAhead = Duration.ZERO;
+    When between = (isRestarted ? archiving.start() : archiving).catchUp();
+    client.must(create("/after", PERSISTENT));
+    assertThat(archiving.step()).isTrue();
+
+    assertThat(at(archiving.catchUp())).containsKey(new ItemId.Path("/after"));
+    assertThat(at(between)).containsKey(new ItemId.Path("/during")).hasSize(5);
+    assertThat(at(first)).hasSize(4);
+  }
+
+  @Test
+  void aNodeHasTheTimesThatClientsSaw() throws IOException {
+    Client behind = rig.connect(rig.startServer(ServerSettings.DEFAULTS, Duration.ofHours(-1)));
+    behind.must(create("/a", PERSISTENT), set("/a", "new"));
+    var seen = client.call(exists("/a", false)).stat();
+
+    Item.Node node = (Item.Node) at(archiving.catchUp()).get(new ItemId.Path("/a"));
+    assertThat(List.of(node.ctime(), node.mtime()))
+        .containsExactly(seen.getCtime(), seen.getMtime());
+  }
+
+  @Test
+  void theBansAreThoseOfTheMoment() throws IOException {
+    var controls = new Controls(archiving.store, "ada", archiving.clock, rig.simulation.random());
+    var subject = new Subject(Subject.Kind.ADDRESS, "10.0.0.7");
+    controls.ban(subject, Duration.ofHours(1));
+    When banned = archiving.catchUp();
+    controls.removeBan(subject);
+
+    assertThat(at(archiving.catchUp())).doesNotContainKey(new ItemId.Rules());
+    assertThat(at(banned)).containsKey(new ItemId.Rules());
+  }
+
+  @Test
+  void theLossOfItsNewestFileLeavesTheMomentsBeforeThat() throws IOException {
+    archiving.keep = ofSeconds(70);
+    archiving.start().awaitBase();
+    String newest = archiving.names().reversed().get(1);
+    When last = archiving.catchUp();
+    archiving.truncate(newest, 0);
+
+    assertThat(at(first)).hasSize(4);
+    assertThatThrownBy(() -> at(last)).hasMessageContaining(newest);
+  }
+
+  @Test
+  void oldFilesGoBeforeAnythingIsWritten() throws IOException {
+    archiving.keep = ofSeconds(70);
+    archiving.start().awaitBase().awaitBase();
+    rig.runFor(ofSeconds(5));
+    archiving.keep = ofSeconds(3);
+    archiving.start();
+
+    assertThat(archiving.names()).filteredOn(it -> it.startsWith("base")).hasSize(1);
+  }
+
+  private Map<ItemId, Item> at(When when) {
+    Map<ItemId, Item> items = new HashMap<>();
+    PastTree.at(archiving.archive(), archiving.archive().zxidOf(when), _ -> {})
+        .items()
+        .forEach(it -> items.put(it.itemId(), it));
+    return items;
+  }
+}
