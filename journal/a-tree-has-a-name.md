@@ -1,6 +1,6 @@
 # A tree has a name
 
-2027-01-08 · current
+2027-01-08 · replaced in part by [Names repeated, or zxids went back, after a restore](bug-names-repeated-after-a-second-restore.md)
 
 **The problem.** [Three restores from three directories](breaking-the-archive.md#what-stays) gave the names 1,011,007, 2,022,008 and 1,034,007, since [a restore's note](one-ceiling-for-all-restores.md) lay only beside its backup. An archive is always another directory than the backups'.
 And an archiver that was pointed at a restored cluster went on in the old archive. Both came of a tree's having no identity.

@@ -1,6 +1,6 @@
 # The backup of a lost store replaced the good backup
 
-2027-01-05 · current
+2027-01-05 · replaced in part by [A backup replaced a newer one](bug-a-backup-replaced-a-newer-one.md)
 
 A timer ran `backup` between the loss of a store and its restore. It succeeded with four nodes, and replaced the only good file.
 

@@ -23,6 +23,6 @@ An hour of slack for recoveries: three quick restores would lift a tree over its
 
 Two restores that share no directory, account or machine. The second has the same file, the same empty store and the same clock whether or not the first took place. So it must refuse always, which a first restore may not, or skip enough for any earlier one.
 [Ten digits are too few for that](a-tree-has-a-name.md#why-no-floor-from-the-time-will-do), and nothing bounds an `--above`. Only something that outlives the lost cluster can link them, and clients come too late.
-Data versions are still given out again after a restore, and a container that was unused in the backup starts at zero.
+Data versions are still given out again after a restore.
 
 **Tests.** `RecoveryTest`, in which `aRestoreClearsOneWithWhichItSharesNothing` is expected to fail; `AncestryTest`; `BackupFormatTest`; `FoundationDbNeighbourTest`.

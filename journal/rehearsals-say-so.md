@@ -1,6 +1,6 @@
 # A rehearsal must say that it is one
 
-2027-01-08 · current
+2027-01-08 · replaced in part by [An export or a planned move took a paused server for stopped](bug-a-paused-server-is-taken-for-stopped.md)
 
 ## Problem
 

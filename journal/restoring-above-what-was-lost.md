@@ -1,6 +1,6 @@
 # Restoring above what was lost
 
-2027-01-08 · current
+2027-01-08 · replaced in part by [A backup did not fit a store of the same size](bug-a-backup-did-not-fit-its-own-store.md)
 
 ## Problem
 

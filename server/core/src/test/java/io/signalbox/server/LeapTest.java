@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.Lifespan;
+import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Leap;
 import io.signalbox.server.transfer.ServerLookout;
@@ -63,6 +64,15 @@ class LeapTest {
 
     assertThat(LEAP.raise(node)).isEqualTo(node("/queue", 0, Lifespan.UNLIMITED, raised));
     assertThat(LEAP.fallsShortAt(node)).isEqualTo(fallsShort);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "5, 5", "2147483247, 2147482377"})
+  void anOffsetLeavesACounterAloneUnlessItWouldTakeItsNamesAcrossAnInt(long counter, long served) {
+    NameOffsets offsets = NameOffsets.NONE.skipping(1000, NameOffsets.EVERY_PARENT);
+
+    assertThat(LEAP.raise(node("/a", 0, Lifespan.UNLIMITED, counter), NameOffsets.NONE, offsets))
+        .isEqualTo(node("/a", 0, Lifespan.UNLIMITED, served));
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Lineage;
 import io.signalbox.server.transfer.Move;
+import io.signalbox.server.transfer.TakenSeats;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
@@ -99,7 +100,8 @@ public final class BackupCommand implements Runnable {
             move,
             before.lastSign(),
             before.mayHaveServers(),
-            store.look(Failover::embargoMillis));
+            store.look(Failover::embargoMillis),
+            store.look(TakenSeats::in));
     long zxid = target.copyTo(spool, report);
     Move.Standing after = store.look(Move.Standing::in);
     boolean sawServers =

@@ -18,7 +18,7 @@ public final class RaisedItems implements Iterator<Item> {
   private final List<String> firstShort = new ArrayList<>();
   private long shortCount;
 
-  /** Name offsets go into the counters, unless whoever serves the items keeps them. */
+  /** The counters make up for whatever the offsets with which they will be served do not skip. */
   public RaisedItems(Iterator<Item> items, Recovery.Plan plan, NameOffsets keptOffsets) {
     this.items = items;
     this.leap = plan.leap();
@@ -33,11 +33,14 @@ public final class RaisedItems implements Iterator<Item> {
 
   @Override
   public Item next() {
-    Item item = Leap.addOffset(items.next(), offsets);
-    if (item instanceof Item.Node node && leap.fallsShortAt(node) && shortCount++ < MAX_NAMED) {
+    Item item = items.next();
+    if (Leap.addOffset(item, offsets) instanceof Item.Node node
+        && (node.childrenCreated() > 0 || keptOffsets.equals(NameOffsets.NONE))
+        && leap.fallsShortAt(node)
+        && shortCount++ < MAX_NAMED) {
       firstShort.add("%.200s".formatted(node.path()));
     }
-    return Leap.removeOffset(leap.raise(item), keptOffsets);
+    return leap.raise(item, offsets, keptOffsets);
   }
 
   public static String describe(Leap leap) {

@@ -109,11 +109,9 @@ public final class Recovery {
 
     /** The same with its name offsets, for a store of this format. */
     Ancestry ancestryIn(int format) {
-      return leap.skippingNames(ancestry().with(offsetsKeptIn(format)), zxid, format);
-    }
-
-    NameOffsets offsetsKeptIn(int format) {
-      return format < Release.FORMAT_0_5 ? NameOffsets.NONE : original.nameOffsets();
+      return format < Release.FORMAT_0_5
+          ? ancestry().with(NameOffsets.NONE)
+          : leap.skippingNames(ancestry(), NameOffsets.EVERY_PARENT, format);
     }
 
     /** For a tree that is taken from before the end of what is known. */

@@ -12,6 +12,7 @@ import io.signalbox.server.transfer.BulkLoad;
 import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Leap;
+import io.signalbox.server.transfer.TakenSeats;
 import io.signalbox.store.StoreOperator;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -27,7 +28,7 @@ import java.util.stream.StreamSupport;
  * @param zxid the moment that they show
  * @param date a time that the tree had reached by then
  */
-record Refill(long zxid, Optional<Instant> date, Iterable<Item> items) {
+record Refill(long zxid, Optional<Instant> date, Iterable<Item> items, TakenSeats seats) {
   /** Returns once the store serves them. The task runs before the store is changed. */
   Inventory load(
       Configuration configuration, Recovery.Plan intended, Runnable first, Report report) {
@@ -37,10 +38,11 @@ record Refill(long zxid, Optional<Instant> date, Iterable<Item> items) {
       target.requireEmpty();
       Recovery.Plan plan = fit(intended, lastZxid, target.blocking().look(ReadView::version));
       int format = markFormat(target, configuration);
-      NameOffsets kept = plan.offsetsKeptIn(format);
+      NameOffsets kept = plan.ancestryIn(format).nameOffsets();
       Iterable<Item> served = plan.isMove() ? items : withoutClients();
       // The inventory keeps the items' own zxid, by which sessions are judged.
       Inventory inventory = Inventory.of(zxid, new RaisedItems(served.iterator(), plan, kept));
+      inventory.noteSeats(plan.isMove() ? seats : TakenSeats.NONE);
       inventory.noteAncestry(plan.ancestryIn(format));
       inventory.noteEmbargo(Math.clamp(plan.embargo().toMillis(), 0, Integer.MAX_VALUE));
       date.filter(Instant.now()::isAfter)

@@ -12,6 +12,7 @@ import io.signalbox.server.archive.When;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BackupReader;
 import io.signalbox.server.transfer.Inventory;
+import io.signalbox.server.transfer.TakenSeats;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
@@ -104,7 +105,14 @@ public final class RestoreCommand implements Runnable {
     Instant now = Instant.now();
     Recovery.Plan plan = recovery.plan(backup.get(), directory, cluster.configuration(), now);
     BackupReader head = backup.get();
-    return new Refill(head.zxid(), head.note().map(BackupNote::begun), backup::get)
+    return new Refill(
+            head.zxid(),
+            head.note().map(BackupNote::begun),
+            backup::get,
+            head.note()
+                .flatMap(BackupNote::source)
+                .map(BackupNote.Source::seats)
+                .orElse(TakenSeats.NONE))
         .load(
             cluster.configuration(),
             plan,
@@ -144,7 +152,8 @@ public final class RestoreCommand implements Runnable {
     Optional<Instant> date =
         when.isZxid() ? Optional.empty() : Optional.of(Instant.ofEpochMilli(when.value()));
     Inventory inventory =
-        new Refill(zxid, date, tree.items()).load(cluster.configuration(), plan, () -> {}, report);
+        new Refill(zxid, date, tree.items(), TakenSeats.NONE)
+            .load(cluster.configuration(), plan, () -> {}, report);
     report.say("Restored and verified " + inventory);
   }
 

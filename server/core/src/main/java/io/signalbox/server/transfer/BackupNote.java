@@ -38,19 +38,31 @@ public record BackupNote(
    * @param embargoMillis as {@link Failover#embargoMillis}
    */
   public record Source(
-      String location, long move, long lastSign, boolean mayHaveServers, int embargoMillis) {
+      String location,
+      long move,
+      long lastSign,
+      boolean mayHaveServers,
+      int embargoMillis,
+      TakenSeats seats) {
     private byte[] encode() {
       byte[] text = location.getBytes(UTF_8);
-      ByteBuffer out = ByteBuffer.allocate(2 * Integer.BYTES + text.length + 2 * Long.BYTES + 1);
+      byte[] taken = seats.encode();
+      ByteBuffer out =
+          ByteBuffer.allocate(2 * Integer.BYTES + taken.length + text.length + 2 * Long.BYTES + 1);
       out.putInt(text.length).put(text).putLong(move).putLong(lastSign);
-      return out.put((byte) (mayHaveServers ? 1 : 0)).putInt(embargoMillis).array();
+      return out.put((byte) (mayHaveServers ? 1 : 0)).putInt(embargoMillis).put(taken).array();
     }
 
     private static Source decode(ByteBuffer in) {
       byte[] text = new byte[in.getInt()];
       in.get(text);
       return new Source(
-          new String(text, UTF_8), in.getLong(), in.getLong(), in.get() != 0, in.getInt());
+          new String(text, UTF_8),
+          in.getLong(),
+          in.getLong(),
+          in.get() != 0,
+          in.getInt(),
+          TakenSeats.decode(in));
     }
   }
 

@@ -272,6 +272,7 @@ public final class BulkLoad {
             tables.importLock().open(expected.zxid(), isRestore, builder);
             tables.storeTime().writeSource(expected.lastMillis(), builder);
             expected.ancestry().ifPresent(it -> it.write(builder));
+            expected.seats().write(builder);
             if (expected.embargoMillis() > 0) {
               Failover.imposeEmbargo(id, expected.embargoMillis(), tables, builder);
             }

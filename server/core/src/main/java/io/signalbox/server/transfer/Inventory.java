@@ -35,6 +35,7 @@ public final class Inventory {
   private long lastSetMillis;
   private long sourceMillis;
   private int embargoMillis;
+  private TakenSeats seats = TakenSeats.NONE;
   private Optional<Item.Rules> rules = Optional.empty();
   private Optional<Ancestry> ancestry = Optional.empty();
 
@@ -68,6 +69,14 @@ public final class Inventory {
   /** Notes for how long the source's clients may trust locks that the items lack. */
   public void noteEmbargo(int millis) {
     embargoMillis = millis;
+  }
+
+  public void noteSeats(TakenSeats taken) {
+    seats = taken;
+  }
+
+  TakenSeats seats() {
+    return seats;
   }
 
   int embargoMillis() {

@@ -33,6 +33,9 @@ public record Leap(long aboveZxid, long counterMargin) {
   /** More than all the names that a parent has, and too little for a sum to overflow. */
   private static final long MAX_COUNTED_MARGIN = 1L << 40;
 
+  /** No store holds so many, so a counter that is lowered to this still covers those that live. */
+  private static final long MOST_CHILDREN = 1 << 28;
+
   /** The highest suffix that has room in ten digits. */
   private static final long LAST_NAME = 9_999_999_999L;
 
@@ -85,6 +88,18 @@ public record Leap(long aboveZxid, long counterMargin) {
   public Item raise(Item item) {
     return item instanceof Item.Node node && mayBeRaised(node)
         ? node.withChildrenCreated(node.childrenCreated() + step(node.childrenCreated()))
+        : item;
+  }
+
+  /**
+   * The same for an item that moves from one set of offsets to another. Its counter changes only if
+   * the new offset skips more or less than it should, so a leaf takes no more room than it did.
+   */
+  public Item raise(Item item, NameOffsets before, NameOffsets after) {
+    Item raised = removeOffset(raise(addOffset(item, before)), after);
+    return item instanceof Item.Node old && raised instanceof Item.Node node
+        ? node.withChildrenCreated(
+            Math.max(node.childrenCreated(), Math.min(old.childrenCreated(), MOST_CHILDREN)))
         : item;
   }
 

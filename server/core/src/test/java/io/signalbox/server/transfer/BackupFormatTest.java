@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.apache.zookeeper.data.ACL;
@@ -115,7 +116,9 @@ class BackupFormatTest {
         new Ancestry(3, 4, 2027, 5)
             .forked(6, Ancestry.Cause.LOSS, 7, 8, Instant.EPOCH)
             .with(NameOffsets.NONE.skipping(0x5151_5100, NameOffsets.EVERY_PARENT));
-    var source = new BackupNote.Source("store.nodes=a:1", 9, 10, true, 11);
+    var source =
+        new BackupNote.Source(
+            "store.nodes=a:1", 9, 10, true, 11, new TakenSeats(Map.of(1L, List.of(2L, 3L))));
     var note = new BackupNote(Instant.EPOCH, false, ancestry, 12, Optional.of(source));
     var node = new Item.Node("/", null, ACL, 0, Lifespan.UNLIMITED, 1, 1, 1, 1, 1, 0, 0, 0x51, 0);
     var bytes = new ByteArrayOutputStream();

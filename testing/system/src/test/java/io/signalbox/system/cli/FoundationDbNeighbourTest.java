@@ -2,9 +2,15 @@ package io.signalbox.system.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.server.transfer.BackupNote;
+import io.signalbox.server.transfer.BackupReader;
+import io.signalbox.server.transfer.BackupWriter;
 import io.signalbox.system.Launcher;
 import io.signalbox.system.LocalCluster;
 import io.signalbox.system.NeedsFoundationDb;
+import java.io.ByteArrayInputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +51,20 @@ class FoundationDbNeighbourTest {
     live.stop("server-1");
     Launcher.run("backup", "--dir", live.directory(), backup).orThrow();
     live.start("server-1");
+    forgetWhereItCameFrom();
+  }
+
+  /** As in a backup of 0.4. Otherwise no planned move is taken from a tree that serves on. */
+  private void forgetWhereItCameFrom() throws Exception {
+    var reader = new BackupReader(new ByteArrayInputStream(Files.readAllBytes(backup)));
+    BackupNote note = reader.note().orElseThrow();
+    try (OutputStream out = Files.newOutputStream(backup)) {
+      var writer =
+          new BackupWriter(
+              out, reader.zxid(), new BackupNote(note.begun(), note.sawServers(), note.ancestry()));
+      reader.forEachRemaining(writer::add);
+      writer.finish();
+    }
   }
 
   @AfterEach
@@ -78,6 +98,26 @@ class FoundationDbNeighbourTest {
       assertThat(nextZxid(scratch)).isBetween(liveZxid, liveZxid + ZXIDS_IN_AN_HOUR);
     }
     checkLiveTreeHasNotAged();
+  }
+
+  @Test
+  void aYoungTreeThatWasRestoredBesideItGoesOnAboveThatElsewhere() throws Exception {
+    backup = directory.resolve("young.bak");
+    try (LocalCluster young = LocalCluster.up(directory.resolve("young"), 1, 1)) {
+      Clients.create(young.connectString(), "/kept");
+      Launcher.run("backup", "--dir", young.directory(), backup).orThrow();
+    }
+
+    restore("beside").orThrow();
+    long first;
+    try (LocalCluster beside = serve("beside")) {
+      first = nextZxid(beside);
+    }
+
+    try (LocalCluster last = LocalCluster.up(directory.resolve("last"), 1, 1)) {
+      Launcher.run("restore", "--dir", last.directory(), backup).orThrow();
+      assertThat(nextZxid(last)).isGreaterThan(first);
+    }
   }
 
   private void checkLiveTreeHasNotAged() throws Exception {

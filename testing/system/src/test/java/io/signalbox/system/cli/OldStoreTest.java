@@ -7,6 +7,7 @@ import io.signalbox.system.Eventually;
 import io.signalbox.system.Launcher;
 import io.signalbox.system.LocalCluster;
 import java.nio.file.Path;
+import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** An export or a planned move leaves the old store stopped, whatever its servers do. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@SuppressWarnings("try") // ZooKeeper's close can be interrupted.
 class OldStoreTest {
   @TempDir Path directory;
   private LocalCluster old;
@@ -88,6 +90,32 @@ class OldStoreTest {
       checkRefused(move(next), "a server has run");
     }
     assertThat(Clients.exists(old.connectString(), "/later")).isTrue();
+  }
+
+  @Test
+  void aSessionThatIsAwayStillCountsAgainstItsLimit() throws Exception {
+    Launcher.run(
+            "limit", "set", "--dir", old.directory(), "--address", "127.0.0.0/8", "--sessions", 1)
+        .orThrow();
+    try (LocalCluster next = LocalCluster.up(directory.resolve("new"), 1, 1);
+        ZooKeeper seated = Clients.connect(old.connectString(), 40_000)) {
+      Trees.awaitConnection(seated);
+      old.kill("server-1");
+      Launcher.run("backup", "--planned-move", "--dir", old.directory(), file).orThrow();
+
+      move(next).orThrow();
+
+      assertThat(Trees.answers(next)).isFalse();
+      try (var back =
+          new ZooKeeper(
+              next.connectString(),
+              40_000,
+              _ -> {},
+              seated.getSessionId(),
+              seated.getSessionPasswd())) {
+        Trees.awaitConnection(back);
+      }
+    }
   }
 
   private Launcher.Result move(LocalCluster to) {
