@@ -49,15 +49,16 @@ class EvictionTest extends WithOperator {
   }
 
   @Test
-  void theHolderIsToldAtOnceAndItsLockGoesOnlyByExpiry() {
+  void theHolderIsHungUpOnAndItsLockGoesOnlyByExpiry() {
     Duration lastAnswered = holder.lastSent;
     assertThat(evict().session()).isEqualTo(holder.session);
-    rig.runFor(ofMillis(100));
+    rig.runFor(ofMillis(4100));
 
     assertThat(holder.isConnected()).isFalse();
-    assertThat(holder.connect(2)).as("it is granted its session").isFalse();
+    holder.beginToConnect(2);
     rig.await(() -> !waiter.events().isEmpty());
     assertThat(rig.now().minus(lastAnswered)).isBetween(TIMEOUT, TIMEOUT.plusSeconds(5));
+    assertThat(holder.connect(2)).as("it is granted its session").isFalse();
     assertThat(audited)
         .hasSize(3)
         .allMatch(

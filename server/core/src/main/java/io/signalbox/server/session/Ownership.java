@@ -2,6 +2,7 @@ package io.signalbox.server.session;
 
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Request;
+import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.txn.StoreContext;
 import java.util.Iterator;
 
@@ -17,15 +18,14 @@ final class Ownership {
   Ownership(StoreContext context, Connection connection, long version) {
     this.connection = connection;
     this.receivedFrames = connection.receivedFrames();
-    var owned = context.tables().nodes().ephemerals(connection.liveness().session(), "", 1);
     context
         .readRunner()
         .read(
             version,
             connection::isOpen,
-            view -> view.get(owned),
-            paths -> {
-              if (paths.isEmpty() && holds()) {
+            view -> ownsAny(connection.liveness().session(), view),
+            owns -> {
+              if (!owns && holds()) {
                 connection.liveness().excuseSilence();
               }
             });
@@ -34,6 +34,11 @@ final class Ownership {
   /** Whether the client is still in the same silence. */
   boolean holds() {
     return connection.receivedFrames() == receivedFrames;
+  }
+
+  /** It may miss. */
+  static boolean ownsAny(long session, ReadView view) {
+    return !view.get(view.tables().nodes().ephemerals(session, "", 1)).isEmpty();
   }
 
   static boolean anyCreatesEphemeral(Iterator<Call> calls) {

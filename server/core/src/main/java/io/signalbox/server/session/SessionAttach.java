@@ -11,6 +11,7 @@ import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.HeartbeatDate;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.Passwords;
+import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.tree.TreeTransaction;
@@ -90,7 +91,7 @@ final class SessionAttach implements UnitOfWork {
     /** Not now: the store is being loaded, or the handshake may be an abandoned one. */
     void lockedOut();
 
-    /** The session has been given up, but it would not be true yet to say that it has expired. */
+    /** The session cannot be resumed, but has yet to expire or to lose its ephemerals. */
     void awaitsExpiry();
   }
 
@@ -183,7 +184,7 @@ final class SessionAttach implements UnitOfWork {
             || (!isFresh && resumes && isSuspect(state) && !ownEpochs.contains(state.epoch()));
     boolean mayBeEarly = isFresh && resumes && isSettled(state, heartbeat);
     assuredNanos = () -> mayBeEarly ? assuredNanos(state, heartbeat.getFirst()) : 0;
-    isGivenUp = state.live() && !state.canBeResumed();
+    isGivenUp = !resumes && !claim.isNew && isTooSoonToRefuse(state, txn.view());
     grant = null;
     // A client that has hung up may be on another server by now, and must not be taken from it.
     boolean granted =
@@ -209,6 +210,21 @@ final class SessionAttach implements UnitOfWork {
     } else if (resumes && !locked) {
       countAsHeartbeat(state, txn);
     }
+  }
+
+  /**
+   * A client that is told "expired" opens a new session, and a lock's recipe would take a node of
+   * the old one for its own. Only one with a wrong password is told so whatever the session owns.
+   */
+  private boolean isTooSoonToRefuse(SessionState state, ReadView view) {
+    if (state.live() && !state.canBeResumed()) {
+      return true;
+    }
+    boolean mayBeItsClient =
+        !state.live()
+            || Passwords.isWithheld(state.password())
+            || Passwords.accept(state.password(), claim.password);
+    return state != SessionState.NONE && mayBeItsClient && Ownership.ownsAny(claim.session, view);
   }
 
   /**

@@ -69,7 +69,7 @@ record WatchingClient(Session session, Connection connection, Lease lease) imple
 
   @Override
   public void dismiss() {
-    connection.liveness().hangUpSafely();
+    Dismissal.begin(session.context, connection);
   }
 
   @Override

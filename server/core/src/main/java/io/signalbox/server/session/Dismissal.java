@@ -1,0 +1,58 @@
+package io.signalbox.server.session;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.signalbox.server.schema.Passwords;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.SessionState;
+import io.signalbox.server.txn.ReadRunner;
+import io.signalbox.server.txn.StoreContext;
+
+/**
+ * Ends a connection that has lost its session, or may have. It is answered no more, but the hang-up
+ * waits wherever a client would draw a wrong conclusion from it.
+ */
+final class Dismissal {
+  /**
+   * Curator opens a new session a timeout after the hang-up, and must not find its old nodes. They
+   * are gone within a timeout and this long of the last heartbeat.
+   */
+  private static final long CLEANUP_NANOS = SECONDS.toNanos(4);
+
+  private Dismissal() {}
+
+  static void begin(StoreContext context, Connection connection) {
+    Liveness liveness = connection.liveness();
+    long nowNanos = connection.nowNanos();
+    long hangUpNanos = liveness.dateNanos() + CLEANUP_NANOS;
+    if (liveness.isDismissed()) {
+      return;
+    }
+    if (liveness.takesHangUpForRefusal() && !liveness.isValidAt(nowNanos)) {
+      liveness.fallSilentUntil(
+          liveness.heardNanos() + Deadlines.lifetime(liveness.timeoutMillis()));
+    } else if (!connection.takesCalls() || hangUpNanos - nowNanos <= 0) {
+      connection.close();
+    } else {
+      liveness.fallSilentUntil(hangUpNanos);
+      context
+          .readRunner()
+          .read(
+              ReadRunner.FRESH,
+              connection::isOpen,
+              view -> isEvictedOwner(liveness.session(), view),
+              mustWait -> {
+                if (!mustWait) {
+                  connection.close();
+                }
+              });
+    }
+  }
+
+  private static boolean isEvictedOwner(long session, ReadView view) {
+    SessionState state = view.get(view.tables().sessions().state(session));
+    return state.live()
+        && Passwords.isWithheld(state.password())
+        && Ownership.ownsAny(session, view);
+  }
+}

@@ -1,0 +1,117 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.EPHEMERAL;
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.SEQUENTIAL;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.set;
+import static io.signalbox.server.Client.times;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client that knows its session to be over never finds that session's ephemerals. */
+class ToldExpiredTest extends WithOperator {
+  private static final Duration TIMEOUT = ofSeconds(10);
+
+  private Client owner;
+
+  @BeforeEach
+  void joinAQueue() {
+    owner = rig.connect(0);
+    owner.must(create("/queue", PERSISTENT), create("/queue/n-", EPHEMERAL | SEQUENTIAL));
+  }
+
+  @Test
+  void thoughTheyGoInSeveralSteps() {
+    owner.must(times(10_000, _ -> create("/queue/n-", EPHEMERAL | SEQUENTIAL)));
+    Client observer = rig.connect(1);
+    observer.must(exists("/queue/n-0000000000", true));
+    owner.cut();
+    rig.store.setSyncTime(ofMillis(50));
+    rig.await(() -> !observer.events().isEmpty());
+
+    assertIsToldOnlyOnceTheyAreGone(owner, rig);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterAnEviction(boolean now) {
+    controls.expire(owner.session, now);
+
+    assertIsToldOnlyOnceTheyAreGone(owner, rig);
+  }
+
+  /** Curator opens a new session unasked, a timeout after its connection has ended. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000, 3000})
+  void evenIfAnEvictedClientGivesItsSessionUpByItself(int millisSinceHeartbeat) {
+    owner.pinging = false;
+    rig.runFor(ofSeconds(2));
+    owner.must(exists("/", false));
+    rig.runFor(ofMillis(millisSinceHeartbeat));
+    controls.expire(owner.session, false);
+    int late = owner.send(exists("/", false));
+    rig.await(() -> !owner.isConnected());
+
+    assertThat(owner.hasReply(late)).isFalse();
+    assertThat(rig.now().minus(owner.lastHeard)).isLessThan(TIMEOUT.dividedBy(2));
+    rig.runFor(TIMEOUT);
+    assertAreGone(rig);
+  }
+
+  @Test
+  void afterARestoreOfLessThanItsClientHasSeen() {
+    Copy copy = new Copy(rig).finish();
+    owner.must(set("/queue", "later"));
+    Rig restored = new Rig(2, 1);
+    assertThat(copy.load(restored)).isCompleted();
+    Client back = new Client(restored, (int) TIMEOUT.toMillis());
+    back.session = owner.session;
+    back.password = owner.password;
+    back.lastZxid = owner.lastZxid;
+    restored.runFor(ofSeconds(2));
+
+    assertIsToldOnlyOnceTheyAreGone(back, restored);
+  }
+
+  @Test
+  void oneThatOwnsNothingIsToldAtOnce() {
+    Client idle = rig.connect(0);
+    controls.expire(idle.session, false);
+    rig.runFor(ofMillis(100));
+
+    assertThat(idle.isConnected()).isFalse();
+    assertIsToldAtOnce(idle);
+  }
+
+  @Test
+  void soIsAStrangerWithAWrongPassword() {
+    Client stranger = owner.sameSession(0);
+    stranger.password = new byte[16];
+
+    assertIsToldAtOnce(stranger);
+    owner.must(exists("/queue/n-0000000000", false));
+  }
+
+  private void assertIsToldAtOnce(Client client) {
+    assertThat(client.connect(1)).isFalse();
+    assertThat(rig.now().minus(client.lastSent)).isLessThan(ofMillis(100));
+  }
+
+  private static void assertIsToldOnlyOnceTheyAreGone(Client client, Rig in) {
+    assertThat(client.connect(0)).as("it is granted its session").isFalse();
+    assertAreGone(in);
+  }
+
+  private static void assertAreGone(Rig in) {
+    assertThat(in.keys(key -> key.startsWith("n/queue/n-")).size()).as("their keys").isZero();
+  }
+}
