@@ -2,6 +2,8 @@
 
 2027-01-08 · current
 
+Since 0.5 an evicted owner is [told "expired" only once its nodes are gone](bug-a-client-was-told-expired-before-its-nodes-were-gone.md).
+
 ## Problem
 
 A process whose work hangs still pings, and so keeps its locks. The only cure was to delete its node. The holder was not told, so two dispatchers took the lock for theirs.

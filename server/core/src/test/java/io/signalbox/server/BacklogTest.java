@@ -117,27 +117,21 @@ class BacklogTest {
     assertThat(owner.reply(last).error()).isEqualTo(ErrorCode.OK);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {4000, 10_000})
-  void aCClientWhichNeverPingsDuringABatchGetsAllOfIt(int timeoutMillis) {
-    Client client = silentClient(timeoutMillis, FIRST_XID_OF_C);
+  @Test
+  @ExpectedToFail(
+      value = "It owns a lock, and cannot be told from a paused client",
+      withExceptions = AssertionError.class)
+  void aCClientWhichNeverPingsDuringABatchGetsAllOfIt() {
+    Client client = silentClient(10_000, FIRST_XID_OF_C);
     Duration start = rig.now();
 
     assertThat(client.reply(sendLongBatch(client)).error()).isEqualTo(ErrorCode.OK);
     assertThat(rig.now().minus(start)).isGreaterThan(TIMEOUT.plusSeconds(5));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Replies that its socket takes count as signs of life",
-      withExceptions = AssertionError.class)
-  void aCClientThatIsPausedDuringABatchLosesItsLockInTime() {
-    for (int afterMillis : List.of(0, 3000, 3300, 5000, 9000)) {
-      new BacklogTest().assertThatAPausedClientLosesItsLock(afterMillis);
-    }
-  }
-
-  private void assertThatAPausedClientLosesItsLock(int afterMillis) {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3000, 3300, 5000, 9000})
+  void aCClientThatIsPausedDuringABatchLosesItsLockInTime(int afterMillis) {
     Client client = silentClient(10_000, FIRST_XID_OF_C);
     observer.must(exists("/lock", true));
     sendLongBatch(client);
@@ -150,9 +144,6 @@ class BacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Replies that its socket takes count as signs of life",
-      withExceptions = AssertionError.class)
   void soDoesOneBehindBuffersThatHoldAWholeProbe() {
     Client client = silentClient(30_000, FIRST_XID_OF_C);
     observer.must(exists("/lock", true));

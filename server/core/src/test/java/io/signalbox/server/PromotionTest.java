@@ -100,9 +100,10 @@ class PromotionTest {
     Client back = new Client(regions.second, 10_000);
     back.session = old.session;
     back.password = old.password;
-    assertThat(back.connect(0)).isFalse();
-    assertThat(back.wasAnswered()).isTrue();
+    back.beginToConnect(0);
     assertThat(goneAt("/hasty").minus(stop)).isBetween(ofSeconds(10), ofSeconds(16));
+    assertThat(back.lastAssured).as("when it was granted its session").isNull();
+    assertThat(back.connect(0)).isFalse();
     assertThat(goneAt("/patient").minus(stop)).isBetween(ofSeconds(30), ofSeconds(36));
   }
 

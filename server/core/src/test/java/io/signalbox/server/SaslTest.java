@@ -240,7 +240,8 @@ class SaslTest {
     holder.connect(0);
     rig.server(0).pause();
     holder.send(new Op(OpCode.SASL, new GetSASLRequest(new byte[0])));
-    rig.runFor(Duration.ofSeconds(3));
+    // After a shorter pause it is answered.
+    rig.runFor(Duration.ofSeconds(4));
 
     rig.server(0).resume();
     rig.runFor(Duration.ofSeconds(6));

@@ -19,11 +19,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Clients that never ping during a batch, as C's does not, live while they take its replies. Each
- * of these owns a lock.
+ * Clients that never ping during a batch, as C's does not, live while they take its replies, unless
+ * they own a lock.
  */
 class SilentCrowdTest {
   private static final Duration TIMEOUT = ofSeconds(10);
@@ -35,7 +34,7 @@ class SilentCrowdTest {
   @ParameterizedTest
   @ValueSource(ints = {4000, 10_000})
   void anyNumberGetTheirBatches(int timeoutMillis) {
-    List<Client> crowd = holders(40, timeoutMillis);
+    List<Client> crowd = crowd(40, timeoutMillis);
     rig.network.setDelay(ofMillis(20), ofMillis(20));
     Duration start = rig.now();
     crowd.forEach(client -> sendBatch(client, 200));
@@ -47,33 +46,33 @@ class SilentCrowdTest {
   @ParameterizedTest
   @ValueSource(ints = {0, (1 << 30) - 100, Integer.MAX_VALUE - 100, -1000})
   void whateverTheirXids(int lastXid) {
-    Client holder = holder();
-    holder.xids = lastXid;
-    sendBatch(holder, 600);
+    Client client = crowd(1, 10_000).getFirst();
+    client.xids = lastXid;
+    sendBatch(client, 600);
 
-    assertGetsItsBatch(holder);
+    assertGetsItsBatch(client);
   }
 
   /** A commit takes two syncs. */
   @ParameterizedTest
   @CsvSource({"4000, 500", "10000, 1000", "30000, 1500"})
   void onSlowDisks(int timeoutMillis, int syncMillis) {
-    Client holder = holders(1, timeoutMillis).getFirst();
-    sendBatch(holder, 40);
+    Client client = crowd(1, timeoutMillis).getFirst();
+    sendBatch(client, 40);
     rig.store.setSyncTime(ofMillis(syncMillis));
 
-    assertGetsItsBatch(holder);
+    assertGetsItsBatch(client);
   }
 
   @Test
   void overANarrowLink() {
-    Client holder = holder();
-    holder.must(create("/large", new byte[900_000], PERSISTENT));
-    holder.throttleReplies(150_000);
+    Client client = crowd(1, 10_000).getFirst();
+    client.must(create("/large", new byte[900_000], PERSISTENT));
+    client.throttleReplies(150_000);
     IntStream.range(0, 9)
-        .forEach(i -> holder.send(i % 2 == 0 ? set("/", "v") : get("/large", false)));
+        .forEach(i -> client.send(i % 2 == 0 ? set("/", "v") : get("/large", false)));
 
-    assertGetsItsBatch(holder);
+    assertGetsItsBatch(client);
   }
 
   @ParameterizedTest
@@ -96,14 +95,14 @@ class SilentCrowdTest {
   /** The C library does not count those among its calls. */
   @Test
   void afterAPingBehindAListOfWatches() {
-    Client holder = holder();
-    holder.beginToConnect(0);
-    holder.send(holder.setWatches(List.of(), List.of("/absent"), List.of()));
-    holder.ping();
+    Client client = crowd(1, 10_000).getFirst();
+    client.beginToConnect(0);
+    client.send(client.setWatches(List.of(), List.of("/absent"), List.of()));
+    client.ping();
     rig.runFor(ofSeconds(1));
-    sendBatch(holder, 600);
+    sendBatch(client, 600);
 
-    assertGetsItsBatch(holder);
+    assertGetsItsBatch(client);
   }
 
   @ParameterizedTest
@@ -134,9 +133,6 @@ class SilentCrowdTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Replies that its socket takes count as signs of life",
-      withExceptions = AssertionError.class)
   void andOneThatIsPausedWhileItsSocketHasRoom() {
     Client holder = holder();
     sendBatch(holder, 600);
@@ -155,6 +151,52 @@ class SilentCrowdTest {
     holder.stopReading();
 
     assertThat(timeUntilLockIsGone(holder)).isBetween(TIMEOUT, DEADLINE);
+  }
+
+  /** It has time left for a silent server, and for a pause before each handshake. */
+  @ParameterizedTest
+  @CsvSource({"4000, 2300", "10000, 5400", "30000, 12000"})
+  void aLiveOwnerIsHungUpOnInTimeToComeBackForItsLock(int timeoutMillis, int awayMillis) {
+    Client holder = holders(1, timeoutMillis).getFirst();
+    sendBatch(holder, 600);
+    rig.await(() -> !holder.isConnected());
+    rig.runFor(ofMillis(awayMillis));
+
+    assertThat(holder.connect(1)).isTrue();
+    holder.must(get(lockOf(holder), false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 16, 20, 24, 28, 40, 100, 300})
+  void aPausedClientsBatchTakesNoLockThatWouldOutlastItsDeadline(int callsAhead) {
+    Client client = crowd(1, 10_000).getFirst();
+    sendBatch(client, callsAhead);
+    client.send(Client.multi(create(lockOf(client), EPHEMERAL)));
+    sendBatch(client, 300);
+    client.stopReading();
+    rig.runFor(DEADLINE);
+
+    assertOwnsNoLockFor(client, ofSeconds(40));
+  }
+
+  /** Large calls keep the create undecoded until its client has long lived by its replies. */
+  @Test
+  void norOneFromItsBacklogUntilItsClientSpeaksAgain() {
+    Client client = crowd(1, 10_000).getFirst();
+    sendBatch(client, 200);
+    IntStream.range(0, 6).forEach(_ -> client.send(set("/", "v".repeat(900_000))));
+    int lock = client.send(create(lockOf(client), EPHEMERAL));
+    client.reply(lock - 1);
+    assertOwnsNoLockFor(client, ofSeconds(2));
+    client.ping();
+
+    assertThat(client.reply(lock).error()).isEqualTo(ErrorCode.OK);
+  }
+
+  private void assertOwnsNoLockFor(Client client, Duration time) {
+    assertThat(observer.call(exists(lockOf(client), true)).error()).isEqualTo(ErrorCode.NO_NODE);
+    rig.runFor(time);
+    assertThat(observer.events()).isEmpty();
   }
 
   private void assertGetsItsBatch(Client client) {
@@ -186,11 +228,22 @@ class SilentCrowdTest {
         .toList();
   }
 
+  /** They own nothing. */
+  private List<Client> crowd(int count, int timeoutMillis) {
+    return IntStream.range(0, count)
+        .mapToObj(_ -> connect(new Client(rig, timeoutMillis)))
+        .toList();
+  }
+
   private static Client takeLock(Client client) {
+    connect(client).must(create(lockOf(client), EPHEMERAL));
+    return client;
+  }
+
+  private static Client connect(Client client) {
     client.xids = BacklogTest.FIRST_XID_OF_C;
     client.pinging = false;
     client.connect(0);
-    client.must(create(lockOf(client), EPHEMERAL));
     return client;
   }
 

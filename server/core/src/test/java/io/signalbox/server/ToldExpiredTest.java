@@ -62,7 +62,7 @@ class ToldExpiredTest extends WithOperator {
     rig.await(() -> !owner.isConnected());
 
     assertThat(owner.hasReply(late)).isFalse();
-    assertThat(rig.now().minus(owner.lastHeard)).isLessThan(TIMEOUT.dividedBy(2));
+    assertThat(rig.now().minus(owner.lastSent)).isLessThan(TIMEOUT.dividedBy(2));
     rig.runFor(TIMEOUT);
     assertAreGone(rig);
   }

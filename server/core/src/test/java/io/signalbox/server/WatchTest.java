@@ -16,6 +16,7 @@ import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.OpCode;
+import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -238,7 +239,11 @@ class WatchTest {
 
     // A heartbeat that is held for long is sent again.
     Duration end = rig.now().plusSeconds(3);
-    Predicate<Transaction> isHeld = txn -> Rig.isHeartbeat(txn) && rig.now().compareTo(end) < 0;
+    String slice = "x" + Math.floorMod(watcher.session, ExpiryIndex.SLICES) + "\\x00";
+    Predicate<Transaction> isHeld =
+        txn ->
+            txn.mutations().stream().anyMatch(it -> it.leastKey().toString().startsWith(slice))
+                && rig.now().compareTo(end) < 0;
     var held = IntStream.range(0, 100).mapToObj(_ -> rig.store.holdNext(isHeld)).toList();
     watcher.send(watcher.setWatches(List.of("/b"), NONE, NONE));
     int last = watcher.send(watcher.setWatches(List.of("/a"), NONE, NONE));

@@ -15,7 +15,7 @@ import io.signalbox.server.txn.StoreContext;
 final class Dismissal {
   /**
    * Curator opens a new session a timeout after the hang-up, and must not find its old nodes. They
-   * are gone within a timeout and this long of the last heartbeat.
+   * are gone within a timeout and this long of its last frame.
    */
   private static final long CLEANUP_NANOS = SECONDS.toNanos(4);
 
@@ -24,7 +24,7 @@ final class Dismissal {
   static void begin(StoreContext context, Connection connection) {
     Liveness liveness = connection.liveness();
     long nowNanos = connection.nowNanos();
-    long hangUpNanos = liveness.dateNanos() + CLEANUP_NANOS;
+    long hangUpNanos = liveness.heardNanos() + CLEANUP_NANOS;
     if (liveness.isDismissed()) {
       return;
     }

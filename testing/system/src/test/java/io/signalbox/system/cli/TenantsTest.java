@@ -129,7 +129,7 @@ class TenantsTest {
 
   @Test
   @Order(2)
-  void eachStuckHolderKnowsThatItHasLostTheLockBeforeTheNextHasIt() throws Exception {
+  void eachStuckHolderIsSuspendedBeforeTheNextHasTheLock() throws Exception {
     CuratorFramework stuck = curator(1, 4000);
     List<ConnectionState> states = new CopyOnWriteArrayList<>();
     stuck.getConnectionStateListenable().addListener((_, state) -> states.add(state));
@@ -140,7 +140,8 @@ class TenantsTest {
     String czxid = first(json("inspect", "lock", "/locks/stuck"), "contenders", "czxid");
     json("lock", "evict", "/locks/stuck", "--czxid", czxid);
     assertThat(second.readLine()).isEqualTo("holds");
-    assertThat(states).contains(ConnectionState.LOST);
+    assertThat(states).contains(ConnectionState.SUSPENDED);
+    Eventually.holds(() -> assertThat(states).contains(ConnectionState.LOST));
     assertThat(run("lock", "evict", "/locks/stuck", "--czxid", czxid).output())
         .contains("nobody was evicted");
 
@@ -149,10 +150,9 @@ class TenantsTest {
         "expire",
         first(json("inspect", "lock", "/locks/stuck"), "contenders", "session"));
     stuckLock(curators.getFirst()).acquire();
-    for (String state : List.of("SUSPENDED", "LOST")) {
-      assertThat(second.ready()).as("kazoo has said %s by now", state).isTrue();
-      assertThat(second.readLine()).isEqualTo(state);
-    }
+    assertThat(second.ready()).as("kazoo has been suspended by now").isTrue();
+    assertThat(second.readLine()).isEqualTo("SUSPENDED");
+    assertThat(second.readLine()).isEqualTo("LOST");
   }
 
   @Test
