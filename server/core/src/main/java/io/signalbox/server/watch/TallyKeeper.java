@@ -39,6 +39,7 @@ final class TallyKeeper {
   private final long previousEpoch;
   private final long lastZxidSeen;
   private final SessionWatches watches;
+  private final boolean mayLearnByXid;
 
   /** So an idle client's tallies cost no more than its heartbeats. */
   private final long minIntervalNanos;
@@ -71,6 +72,7 @@ final class TallyKeeper {
     this.previousEpoch = watcher.identity.previousEpoch();
     this.lastZxidSeen = watcher.identity.handshake().lastZxidSeen();
     this.watches = watcher.watches;
+    this.mayLearnByXid = !watcher.identity.isResumed() && !watcher.identity.handshake().hasReadOnlyByte();
     this.minIntervalNanos = watcher.identity.timeoutNanos() / 3;
     this.nextAllowedNanos = context.loop().nowNanos();
   }
@@ -127,14 +129,21 @@ final class TallyKeeper {
     return isMarkedByXid || client.matchesRepliesByXid();
   }
 
-  /** The session's subscription to a watch has been committed. */
-  void noteSubscribed(Watch watch) {
-    if (!isMarkedByXid && client.matchesRepliesByXid()) {
-      isMarkedByXid = true;
-      leave(
-          watch,
-          into -> context.tables().unconfirmed().noteMatchesByXid(connection.session(), into));
+  /** Whether it has yet to see the session's first call, which may show that. */
+  boolean awaitsFirstCall() {
+    return mayLearnByXid && !isMarkedByXid && client.answeredZxid() == 0;
+  }
+
+  /** Begins a step that tells the store so, if one is due, and tells whether it has. */
+  boolean beginToMark(Watcher watcher) {
+    if (!awaitsFirstCall() || !client.matchesRepliesByXid()) {
+      return false;
     }
+    isMarkedByXid = true;
+    SessionUpdate update = new SessionUpdate(watcher);
+    update.add(0, into -> context.tables().unconfirmed().noteMatchesByXid(connection.session(), into));
+    update.commitAsStep(() -> {});
+    return true;
   }
 
   private void leave(Watch anchor, Consumer<TransactionBuilder> note) {

@@ -164,7 +164,8 @@ public final class Watcher {
         || restoration != null
         || redirection != null
         || watches.hasUndelivered()
-        || hasChores;
+        || hasChores
+        || tallies.awaitsFirstCall();
   }
 
   /**
@@ -192,6 +193,7 @@ public final class Watcher {
       restoration = null;
     }
     return (restoration != null && restoration.beginStep())
+        || tallies.beginToMark(this)
         || beginChore()
         || (restoration != null && restoration.holdsUpNextCall())
         // The log goes with the session, so the events of its ephemerals must come by the feed.
@@ -304,11 +306,6 @@ public final class Watcher {
    * zxid are delivered. Returns the reply to queue.
    */
   public Reply answer(Request request, long zxid, Reply reply) {
-    if (client.matchesRepliesByXid()) {
-      Watch.askedFor(request)
-          .filter(it -> watches.find(it) != null)
-          .ifPresent(tallies::noteSubscribed);
-    }
     return watches.answer(request, zxid, reply);
   }
 
