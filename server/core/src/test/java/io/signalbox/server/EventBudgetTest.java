@@ -67,34 +67,30 @@ class EventBudgetTest extends MovingWatcher {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 9})
-  void norIfItHasHadThemAll(int others) {
+  void butThatItsMachineOrAProxyHasTakenThemShowsNothing(int others) {
     crowd(others, addWatch("/a", true));
-    watcher.must(addWatch("/a", true));
+    watcher.must(create("/lock", EPHEMERAL), addWatch("/a", true));
     churn(220);
     assertThat(storedBytes(rig)).as("of 2.6 MB").isLessThan(others == 0 ? 600_000 : 1_500_000);
 
-    assertGetsTheNextEvent("/a");
+    assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/a")));
   }
 
-  @Test
-  void norOnceItHasCaughtUp() {
-    watcher.must(addWatch("/a", true));
-    watcher.fallBehind();
-    churn(100);
-    watcher.resumeReading();
-    rig.runFor(ofSeconds(40));
-
-    assertGetsTheNextEvent("/a");
-  }
-
-  @Test
-  void norOnceTheyWouldHaveGoneAnyway() {
-    watcher.must(addWatch("/a", true));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theyAreMissedForFourMinutesOrWhileTheSocketHasThem(boolean catchesUp) {
+    watcher.must(create("/lock", EPHEMERAL), addWatch("/a", true));
     watcher.fallBehind();
     churn(100);
     rig.runFor(ofSeconds(280));
 
-    assertGetsTheNextEvent("/a");
+    if (catchesUp) {
+      watcher.resumeReading();
+      rig.runFor(ofSeconds(40));
+      assertGetsTheNextEvent("/a");
+    } else {
+      assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/a")));
+    }
   }
 
   /** They would take the slowest link over four minutes, and are all among its newest. */
@@ -112,7 +108,7 @@ class EventBudgetTest extends MovingWatcher {
     assertThat(storedBytes(rig)).isLessThan(50_000);
     if (catchesUp) {
       watcher.resumeReading();
-      rig.runFor(ofSeconds(40));
+      watcher.must(exists("/", false));
       assertGetsTheNextEvent("/a");
     } else {
       assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/a")));
@@ -250,7 +246,7 @@ class EventBudgetTest extends MovingWatcher {
           rig.runFor(ofSeconds(40));
         });
 
-    moveWith(watcher.setPersistentWatches(List.of("/b/0"), List.of("/b")));
+    moveWith(watcher.setPersistentWatches(NONE, List.of("/b")));
 
     assertThat(watcher.events())
         .isEqualTo(IntStream.range(0, 450).mapToObj(i -> "CREATED /b/" + i).toList());
@@ -261,7 +257,7 @@ class EventBudgetTest extends MovingWatcher {
   void copiesGoWhenTheLogWouldHave(boolean moves) {
     copyEvents();
     if (moves) {
-      connectInVain(300, false);
+      listenElsewhereForFiveMinutes();
     } else {
       rig.runFor(ofSeconds(150));
     }
@@ -362,12 +358,19 @@ class EventBudgetTest extends MovingWatcher {
     watcher.must(addWatch("/b", true));
     writer.must(create("/b/first", PERSISTENT));
     churn(150);
-    connectInVain(300, false);
+    listenElsewhereForFiveMinutes();
     watcher.frames.clear();
 
     moveWith(watcher.setPersistentWatches(NONE, List.of("/b")));
 
     assertThat(watcher.events()).isEmpty();
+  }
+
+  private void listenElsewhereForFiveMinutes() {
+    watcher.cut();
+    watcher.connect(2);
+    watcher.must(watcher.setPersistentWatches(NONE, List.of("/b")));
+    rig.runFor(ofSeconds(300));
   }
 
   private void connectInVain(int seconds, boolean asks) {

@@ -55,6 +55,23 @@ class LateWatchListTest extends MovingWatcher {
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 
+  /** As in ZooKeeper, a deletion needs no login, since any read would show it. */
+  @ParameterizedTest
+  @CsvSource({"true, DELETED /a", "false, DATA_CHANGED /a"})
+  void aClientThatLogsInOnlyAfterItsListGetsWhatItHadMissed(boolean isDeleted, String event) {
+    writer.must(setAcl("/a", ANN_ALL));
+    watcher.must(AS_ANN, get("/a", true));
+    watcher.cut();
+    writer.must(isDeleted ? delete("/a") : set("/a", "v"));
+
+    watcher.connect(2);
+    watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
+    assertThat(watcher.events()).hasSize(isDeleted ? 1 : 0);
+    watcher.must(AS_ANN, exists("/", false));
+
+    assertThat(watcher.events()).containsExactly(event);
+  }
+
   /** The server drops their subscriptions meanwhile, in a step that must not wait for the list. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

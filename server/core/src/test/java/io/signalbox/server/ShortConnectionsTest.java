@@ -13,7 +13,13 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import io.signalbox.protocol.OpCode;
+import io.signalbox.wireclient.Op;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.proto.SetACLRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -109,6 +115,22 @@ class ShortConnectionsTest extends MovingWatcher {
     watcher.must(addWatch("/a", false), get("/", true), set("/", "v"), exists("/", false));
 
     listenWhileChanging("/a", ofSeconds(3));
+  }
+
+  @Test
+  void norToHaveLostTheEventOfANodeWithALongAcl() {
+    List<ACL> acl =
+        IntStream.range(0, 60)
+            .mapToObj(i -> new ACL(31, i == 0 ? new Id("world", "anyone") : new Id("ip", "10.0.0." + i)))
+            .toList();
+    writer.must(new Op(OpCode.SET_ACL, new SetACLRequest("/b", acl, -1)));
+    watcher.must(addWatch("/a", false), get("/b", true));
+    writer.must(set("/b", "v"));
+    rig.await(() -> !watcher.events().isEmpty());
+
+    listenWhileChanging("/b", ofSeconds(3));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /b");
   }
 
   /** The network has held up that handshake. Its request or the old tally ends its empty list. */

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * long list is spared the nodes of those watches whose logs are known to be complete.
  *
  * <p>That rule finds nothing for a persistent watch, nor for a node that came and went. If the log
- * may have lost such a change, the examination {@linkplain #hasLostTrack fails}.
+ * may have lost such a change, or {@linkplain GapSearch never had it}, the examination {@linkplain #hasLostTrack fails}.
  *
  * <p>Nodes may be large, so they are read a {@linkplain PageSize page} at a time, each at a version
  * of its own. The session hears of all later changes to them anyway.
@@ -56,6 +56,7 @@ final class Examination {
   private final boolean isLong;
   private final PageSize pageSize;
   private final List<Listed> listed;
+  private final GapSearch gaps;
 
   /** Those whose changes were not asked for when the session's subscriptions were restored. */
   private final List<Watch> unexpected = new ArrayList<>();
@@ -83,6 +84,7 @@ final class Examination {
     this.pageSize = new PageSize(context.settings().tuning().catchUpRows());
     this.isLong = isLong;
     this.listed = listed;
+    this.gaps = new GapSearch(context, watcher.identity.isResumed() ? sinceZxid : 0);
   }
 
   /**
@@ -99,7 +101,7 @@ final class Examination {
       }
     }
     while (!isFinished()) {
-      watches.armListed(localOf(listed.get(examined++)), sinceZxid);
+      watches.armListed(localOf(listed.get(examined++)), sinceZxid, context.tail().watermark());
     }
     return true;
   }
@@ -123,9 +125,22 @@ final class Examination {
                   restoration.noteReadAllSince(sinceZxid);
                 }
                 accept(page.result(), page.version());
-                done.accept(page.version());
+                searchForGaps(wanted, () -> done.accept(page.version()));
               }
             });
+  }
+
+  private void searchForGaps(BooleanSupplier wanted, Runnable done) {
+    if (gaps.isFinished()) {
+      done.run();
+      return;
+    }
+    gaps.search(
+        wanted,
+        hasGap -> {
+          hasLostTrack = hasGap;
+          done.run();
+        });
   }
 
   boolean isFinished() {
@@ -229,7 +244,8 @@ final class Examination {
       LocalSubscription local = localOf(listed.get(examined++));
       long since = evident == null ? sinceZxid : Math.min(sinceZxid, evident.zxid() - 1);
       boolean restored = local.isRestoredSince(sinceZxid);
-      if (watches.armListed(local, since)) {
+      if (watches.armListed(local, since, version)) {
+        gaps.consider(local);
         if (evident != null) {
           watches.add(evident);
         }

@@ -54,6 +54,12 @@ final class LocalSubscription {
   /** A piece on this connection has named it. */
   boolean wasListed;
 
+  /** The version at which such a piece armed it. It had missed the changes through there. */
+  long listedAt;
+
+  /** The first of those, if an ACL has kept it from the client. */
+  @Nullable Change withheldAtList;
+
   boolean usedLately = true;
 
   /** An ACL has kept an event from it since it was armed or restored. The client still holds it. */

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * and that one keeps sending does not show what it has received: a slow link may be minutes behind.
  *
  * <p>There is one horizon. What was sent before a {@linkplain SubscriptionGc round} is kept until
- * that round is {@link #LONGEST_LAG} old, or has {@link #MAX_BYTES_IN_FLIGHT} behind it, or the
- * session's share has no room. Two things outlast it:
+ * that round is {@link #LONGEST_LAG} old or has {@link #MAX_BYTES_IN_FLIGHT} behind it, and for as
+ * long as the socket still has it, unless the session's share has no room. Two things outlast it:
  *
  * <ul>
  *   <li>the saved event of a one-shot watch, until a reply that followed it has passed the horizon.
@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Events lie in the session's log and in the shared feed, among changes that were not sent to
  * it. When those must go and the events must not, the {@link LogPacker} <i>folds</i> that stretch.
- * Events that have no room even so are <i>shed</i>. Unless the client's machine has taken them, a
- * mark then says that they are gone, until they would have gone anyway.
+ * Events that have no room even so are <i>shed</i>. A mark then says that they are gone, until they
+ * would have gone anyway. That the socket is rid of them shows nothing: a proxy takes for its client.
  */
 final class Retention {
   /** With two more rounds this is within the time for which the shared feed waits for a session. */
@@ -112,7 +112,7 @@ final class Retention {
   /** How far the horizon would be if there were room for everything. */
   private long releasedThrough;
 
-  /** The client's machine had taken every event through this zxid, a round after it was sent. */
+  /** Events after this zxid were still in the socket, and so cannot have arrived. */
   private long takenThrough;
 
   private long droppedThrough;
@@ -186,8 +186,7 @@ final class Retention {
     if (!rounds.isEmpty()) {
       moveHorizon(nowNanos);
     }
-    if (shedBurst != null
-        && (shedBurst.arrivedByNanos <= nowNanos || shedBurst.sentBytes <= client.takenBytes())) {
+    if (shedBurst != null && shedBurst.arrivedByNanos <= nowNanos) {
       shedBurst = null;
     }
     if (packThrough() == 0) {
@@ -227,12 +226,12 @@ final class Retention {
           || (hurries && round.delivered <= takenThrough)) {
         forget(round);
       }
-      if (isOverdue || allEventBytes - round.eventBytes >= MAX_BYTES_IN_FLIGHT) {
+      if ((isOverdue && !isUntaken(round)) || allEventBytes - round.eventBytes >= MAX_BYTES_IN_FLIGHT) {
         releasedThrough = Math.max(releasedThrough, round.delivered);
         dropAllButNewest(round, nowNanos);
       } else if (round.lastEvent <= droppedThrough) {
         drop(round.delivered, round.eventBytes);
-      } else if (round.hadShared && !mayHoldShared(round)) {
+      } else if (isOverdue || (round.hadShared && !mayHoldShared(round))) {
         fold(round);
       }
     }
@@ -243,11 +242,16 @@ final class Retention {
     rounds.removeIf(
         it ->
             isOverdue(it, nowNanos)
+                && !(it.hadEvents && isUntaken(it))
                 && it.delivered <= (it.hadEvents ? droppedThrough : trimmedThrough()));
   }
 
   private static boolean isOverdue(Round round, long nowNanos) {
     return nowNanos - round.nanos >= LONGEST_LAG.toNanos();
+  }
+
+  private boolean isUntaken(Round round) {
+    return round.lastEvent > Math.max(takenThrough, releasedThrough);
   }
 
   private boolean mayHoldShared(Round round) {
@@ -400,6 +404,6 @@ final class Retention {
   /** The last event that may be on its way and had no room, or zero. */
   long shedThrough() {
     boolean mayBeOnItsWay = shedBurst != null || lastShed > releasedThrough;
-    return mayBeOnItsWay && lastShed > takenThrough ? lastShed : 0;
+    return mayBeOnItsWay ? lastShed : 0;
   }
 }

@@ -7,6 +7,7 @@ import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.LogPosition;
+import io.signalbox.server.schema.LongAcls;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Tally;
 import io.signalbox.server.schema.Watch;
@@ -65,6 +66,7 @@ final class SessionWatches implements HeldWatches {
   private long replayAfterZxid;
 
   private boolean hasHadPersistent;
+  private boolean hasWithheldAtList;
   private long pathChars;
   private int unlistedCount;
   private int presumedCount;
@@ -292,13 +294,27 @@ final class SessionWatches implements HeldWatches {
    * The client says that it held the watch when it had seen this zxid. Returns false if that is old
    * news: this connection has armed, fired or removed the watch since.
    */
-  boolean armListed(LocalSubscription local, long zxid) {
+  boolean armListed(LocalSubscription local, long zxid, long version) {
     local.isInWaitingList = false;
     if (local.is(State.ARMED) || local.firedAt > zxid) {
       return false;
     }
     arm(local, zxid);
+    local.listedAt = version;
     return true;
+  }
+
+  /** The client has logged in, and may now hear of what its listed watches had missed. */
+  void retryWithheld() {
+    if (hasWithheldAtList) {
+      hasWithheldAtList = false;
+      for (LocalSubscription local : all()) {
+        if (local.withheldAtList instanceof Change change) {
+          local.withheldAtList = null;
+          add(change);
+        }
+      }
+    }
   }
 
   /**
@@ -478,6 +494,9 @@ final class SessionWatches implements HeldWatches {
         for (LocalSubscription local : concerned) {
           spend(local, change, isSent);
         }
+      } else if (change.acl().length > LongAcls.MAX_INLINE_BYTES
+          && concerned.stream().anyMatch(LocalSubscription::isUnused)) {
+        watcher.garbage.noteUrgentLeftOver();
       }
     }
   }
@@ -512,6 +531,10 @@ final class SessionWatches implements HeldWatches {
         local.noteToldThrough(change);
         watcher.garbage.notePersistent(change, isSent, local.isRestored());
       }
+    } else if (!isSent && mayBeHeld && change.zxid() <= local.listedAt) {
+      // A login may follow the list. Meanwhile it stays armed, for a deletion that its node shows.
+      local.withheldAtList = local.withheldAtList == null ? change : local.withheldAtList;
+      hasWithheldAtList = true;
     } else {
       if (mayBeHeld && isSent) {
         local.noteSent(change);

@@ -333,6 +333,8 @@ public final class Watcher {
 
   /** A login has been answered. */
   public void noteLogin() {
+    watches.retryWithheld();
+    client.noteBusy();
     if (restoration != null) {
       restoration.noteLogin();
     }

@@ -1,0 +1,115 @@
+package io.signalbox.server.watch;
+
+import io.signalbox.server.schema.Node;
+import io.signalbox.server.schema.Paths;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.Watch;
+import io.signalbox.server.txn.ReadRunner;
+import io.signalbox.server.txn.StoreContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Looks in the tree for a change that a listed persistent watch is owed, from before its changes
+ * were logged. An import or a restore brings no subscriptions. The nodes show that there was such a
+ * change, but not each one, nor the names of those that are gone.
+ *
+ * <p>It goes depth first, a {@linkplain PageSize page} at a time, and ends at the first.
+ */
+final class GapSearch {
+  /** A node of the watch, and its children after that name. */
+  private record Visit(LocalSubscription local, String path, String afterName) {}
+
+  private record Findings(int visited, List<Visit> further, boolean hasGap) {}
+
+  private final StoreContext context;
+  private final long sinceZxid;
+  private final int pageRows;
+  private final PageSize pageSize;
+  private final Deque<Visit> waiting = new ArrayDeque<>(0);
+
+  GapSearch(StoreContext context, long sinceZxid) {
+    this.context = context;
+    this.sinceZxid = sinceZxid;
+    this.pageRows = context.settings().tuning().catchUpRows();
+    this.pageSize = new PageSize(pageRows);
+  }
+
+  /** Takes a listed watch that this connection has yet to arm. */
+  void consider(LocalSubscription local) {
+    if (local.watch.isPersistent() && local.watch.canFire() && sinceZxid > 0 && local.loggedFrom > sinceZxid) {
+      waiting.add(new Visit(local, local.watch.path(), ""));
+    }
+  }
+
+  boolean isFinished() {
+    return waiting.isEmpty();
+  }
+
+  /** Tells whether it has found one. */
+  void search(BooleanSupplier wanted, Consumer<Boolean> done) {
+    context
+        .readRunner()
+        .readWithin(
+            pageSize.allowanceBytes(),
+            ReadRunner.FRESH,
+            wanted,
+            this::look,
+            page -> {
+              pageSize.adaptTo(page);
+              boolean hasGap = !page.isOverweight() && accept(page.result());
+              if (hasGap || isFinished()) {
+                done.accept(hasGap);
+              } else {
+                search(wanted, done);
+              }
+            });
+  }
+
+  private boolean accept(Findings findings) {
+    for (int i = 0; i < findings.visited; i++) {
+      waiting.remove();
+    }
+    findings.further.forEach(waiting::push);
+    return findings.hasGap;
+  }
+
+  private Findings look(ReadView view) {
+    List<Visit> visits = waiting.stream().limit(pageSize.items()).toList();
+    List<Visit> further = new ArrayList<>();
+    boolean hasGap = false;
+    for (Visit visit : visits) {
+      Node node = view.node(visit.path);
+      hasGap |=
+          isUnlogged(nearestPzxid(visit.path, view), visit)
+              || (node.exists() && isUnlogged(node.content().mzxid(), visit));
+      if (visit.local.watch.kind() == Watch.Kind.RECURSIVE && node.children().count() > 0) {
+        List<String> names =
+            view.get(view.tables().nodes().createdChildNames(visit.path, visit.afterName, pageRows));
+        if (names.size() == pageRows) {
+          further.add(new Visit(visit.local, visit.path, names.getLast()));
+        }
+        names.forEach(it -> further.add(new Visit(visit.local, Paths.child(visit.path, it), "")));
+      }
+    }
+    return new Findings(visits.size(), further, hasGap);
+  }
+
+  /** A node that came and went has left a trace only in the list of an ancestor's children. */
+  private static long nearestPzxid(String path, ReadView view) {
+    long misses = view.misses();
+    String nearest = path;
+    while (!view.node(nearest).exists() && view.misses() == misses && !nearest.equals(Paths.ROOT)) {
+      nearest = Paths.parent(nearest);
+    }
+    return view.node(nearest).exists() ? view.node(nearest).pzxid() : 0;
+  }
+
+  private boolean isUnlogged(long zxid, Visit visit) {
+    return zxid > sinceZxid && zxid <= visit.local.loggedFrom;
+  }
+}
