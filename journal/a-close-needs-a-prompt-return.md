@@ -1,6 +1,6 @@
 # A close needs a prompt return
 
-2027-01-08 · current
+2027-01-08 · replaced by [A close passed for a receipt of events](bug-a-close-passed-for-a-receipt.md)
 
 **The problem.** A drain takes a close in order to show that all events have arrived. [The client's zxid](a-close-needs-the-clients-word.md) exposes a proxy only if that dropped a reply too. We had thought the rest far-fetched.
 But socat closes half a second after its server has, and so does HAProxy after `timeout client-fin`, whatever has become of the client. Behind a stalled link, every listener lost events that 0.3 would have repeated.

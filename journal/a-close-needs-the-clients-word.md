@@ -1,6 +1,6 @@
 # A close needs the client's word
 
-2027-01-08 · current
+2027-01-08 · replaced by [A close passed for a receipt of events](bug-a-close-passed-for-a-receipt.md)
 
 The last option below was added later: see [A close needs a prompt return](a-close-needs-a-prompt-return.md).
 

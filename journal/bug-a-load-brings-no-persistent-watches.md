@@ -1,6 +1,6 @@
 # A persistent watch misses changes after a load
 
-2027-01-06 · current
+2027-01-06 · replaced by [Sessions were served across a gap in their events](bug-sessions-were-served-across-a-gap.md)
 
 **How it shows.** A tester of the operator's tools moved a cluster to another store by a backup and a restore. A writer was back first, and created a node. A listener then listed its recursive watch, kept its session, and never heard of that node.
 

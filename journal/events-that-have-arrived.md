@@ -1,6 +1,6 @@
 # What the socket shows of events that have arrived
 
-2027-01-08 · current
+2027-01-08 · replaced by [A close passed for a receipt of events](bug-a-close-passed-for-a-receipt.md)
 
 **The problem.** No client confirms an event, so the server treated all of them as perhaps on their way for four minutes. That had two costs for a healthy client that only listens.
 At every planned move it got those minutes again. And if its events needed more than the room for them, it lost its session and its locks at its next reconnect, to protect a client that is minutes behind.

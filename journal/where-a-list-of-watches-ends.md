@@ -1,6 +1,6 @@
 # Where a list of watches ends
 
-2027-01-08 · current
+2027-01-08 · replaced in part by [A guess ended a list of watches](bug-a-guess-ended-a-list-of-watches.md)
 
 **The problem.** After a reconnect, a change to a watch that the client has not listed yet must hold up later events and replies, and nothing on the wire marks the list's end. Three fixes in a row had guessed that by time, and each left a hole.
 The last: a client like Go sent one frame, stalled for 1.6 s of a 4 s timeout, read a watched node, and then sent its list. It had the new data before the event, 4 times of 4, since the stall counted as talk.
