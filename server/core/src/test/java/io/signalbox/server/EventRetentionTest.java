@@ -168,9 +168,6 @@ class EventRetentionTest extends MovingWatcher {
 
   /** As on a link that loses all but the answers to pings. */
   @Test
-  @ExpectedToFail(
-      value = "Events that are on their way are dropped in silence after four minutes",
-      withExceptions = AssertionError.class)
   void soTheyDoWithNothingAheadOfThem() {
     watcher.must(addWatch("/a", false));
     assertNothingIsLostOnSlowLinks(1, ofSeconds(400));
@@ -186,6 +183,40 @@ class EventRetentionTest extends MovingWatcher {
     moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
 
     assertThat(watcher.events()).hasSize(3);
+  }
+
+  /** The first client stands for the proxy. */
+  @Test
+  @ExpectedToFail(
+      value = "Nothing tells this from a client that has had its event",
+      withExceptions = AssertionError.class)
+  void soTheyDoIfAProxyHoldsThem() {
+    watcher.must(addWatch("/a", false));
+    Client behind = watcher.sameSession(watcher.lastZxid);
+    writer.must(set("/a", "v"));
+    rig.runFor(ofSeconds(400));
+
+    behind.connect(2);
+    behind.must(behind.setPersistentWatches(List.of("/a"), NONE));
+
+    assertThat(behind.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The event of a watch that is set again is not saved",
+      withExceptions = AssertionError.class)
+  void aWatchOnDataThatWasSetAgainGetsItsFirstChange() {
+    watcher.must(get("/a", true));
+    watcher.stopReading();
+    writer.must(set("/a", "v"));
+    watcher.send(get("/a", true));
+    rig.runFor(ofSeconds(100));
+    writer.must(delete("/a"));
+
+    moveWith(watcher.setWatches(List.of("/a"), NONE, NONE));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 
   private void assertNothingIsLostOnSlowLinks(int slowLinks, Duration laterLag) {
@@ -256,7 +287,9 @@ class EventRetentionTest extends MovingWatcher {
     List<String> newest = new ArrayList<>(List.of("DELETED /b", "CREATED /b"));
     newest.addAll(Collections.nCopies(100, "DATA_CHANGED /a"));
     newest.add("DELETED /a");
-    assertThat(watcher.events()).hasSizeLessThan(300).endsWith(newest.toArray(String[]::new));
+    assertThat(watcher.events())
+        .hasSizeBetween(moves ? 103 : 1103, moves ? 299 : 1103)
+        .endsWith(newest.toArray(String[]::new));
   }
 
   @ParameterizedTest
@@ -315,9 +348,6 @@ class EventRetentionTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Events that are on their way are dropped in silence after four minutes",
-      withExceptions = AssertionError.class)
   void manyPersistentEventsOutlastAnyTimeOnASlowLink() {
     assertThat(manyEventsAfter(ofSeconds(300), false)).hasSize(500);
   }

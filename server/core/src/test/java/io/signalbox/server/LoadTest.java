@@ -103,22 +103,6 @@ class LoadTest {
     assertThat(client.call(set("/a", "three", 2)).stat().getVersion()).isEqualTo(3);
   }
 
-  /** A load brings no subscriptions, so nothing is logged until a watch is listed. */
-  @Test
-  void aPersistentWatchHearsOnlyOfTheChangesAfterItsClientIsBack() {
-    owner.must(Client.addWatch("/a", true));
-    assertThat(new Copy(old).finish().load(rig)).isCompleted();
-    rig.connect(0).must(create("/a/new", PERSISTENT));
-
-    Client client = resume(owner);
-    client.connect(1);
-    client.must(client.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
-    rig.connect(0).must(create("/a/later", PERSISTENT));
-    client.must(exists("/", false));
-
-    assertThat(client.events()).containsExactly("CREATED /a/later");
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aBatchWhoseOutcomeIsUnknownIsAppliedOnce(boolean overtakenByItsRetry) {

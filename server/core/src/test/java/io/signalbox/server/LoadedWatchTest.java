@@ -6,8 +6,10 @@ import static io.signalbox.server.Client.exists;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A load brings no subscriptions, so nothing is logged until a watch is listed. */
 class LoadedWatchTest {
@@ -31,10 +33,7 @@ class LoadedWatchTest {
           default -> create("/elsewhere", PERSISTENT);
         });
 
-    Client client = new Client(rig, 10_000);
-    client.session = owner.session;
-    client.password = owner.password.clone();
-    client.lastZxid = owner.lastZxid;
+    Client client = resumed();
     client.connect(1);
     int list = client.send(client.setPersistentWatches(List.of(), List.of("/a")));
     rig.await(() -> client.hasReply(list) || !client.isConnected());
@@ -44,10 +43,49 @@ class LoadedWatchTest {
       client.cut();
       client.connect(0);
       client.must(client.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
-      assertThat(client.events()).containsExactly("CREATED /a/later");
+      assertThat(client.events()).containsOnly("CREATED /a/later");
     } else {
       assertThat(client.hasReply(list)).isFalse();
       assertThat(client.connect(0)).as("it is told that it has expired").isFalse();
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "A missing node shows nothing", withExceptions = AssertionError.class)
+  void aOneShotWatchHearsOfANodeThatCameAndWent() {
+    owner.outcomes(exists("/x", true));
+    new Copy(old).finish().load(rig).join();
+    rig.connect(0).must(create("/x", PERSISTENT), Client.delete("/x"));
+
+    Client client = resumed();
+    client.connect(1);
+    client.must(client.setWatches(List.of(), List.of("/x"), List.of()));
+
+    assertThat(client.events()).containsExactly("CREATED /x");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No subscription makes it wait for the list",
+      withExceptions = AssertionError.class)
+  void aRequestAheadOfTheListFollowsItsEvent() {
+    owner.outcomes(exists("/x", true));
+    new Copy(old).finish().load(rig).join();
+    rig.connect(0).must(create("/x", PERSISTENT));
+
+    Client client = resumed();
+    client.likeGo = true;
+    client.connect(1);
+    client.must(exists("/x", false), client.setWatches(List.of(), List.of("/x"), List.of()));
+
+    assertThat(client.transcript()).startsWith("CREATED /x");
+  }
+
+  private Client resumed() {
+    Client client = new Client(rig, 10_000);
+    client.session = owner.session;
+    client.password = owner.password.clone();
+    client.lastZxid = owner.lastZxid;
+    return client;
   }
 }

@@ -12,9 +12,9 @@ import static io.signalbox.server.Client.set;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import io.signalbox.protocol.OpCode;
 import io.signalbox.wireclient.Op;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.data.ACL;
@@ -121,7 +121,8 @@ class ShortConnectionsTest extends MovingWatcher {
   void norToHaveLostTheEventOfANodeWithALongAcl() {
     List<ACL> acl =
         IntStream.range(0, 60)
-            .mapToObj(i -> new ACL(31, i == 0 ? new Id("world", "anyone") : new Id("ip", "10.0.0." + i)))
+            .mapToObj(
+                i -> new ACL(31, i == 0 ? new Id("world", "anyone") : new Id("ip", "10.0.0." + i)))
             .toList();
     writer.must(new Op(OpCode.SET_ACL, new SetACLRequest("/b", acl, -1)));
     watcher.must(addWatch("/a", false), get("/b", true));

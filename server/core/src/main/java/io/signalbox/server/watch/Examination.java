@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * long list is spared the nodes of those watches whose logs are known to be complete.
  *
  * <p>That rule finds nothing for a persistent watch, nor for a node that came and went. If the log
- * may have lost such a change, or {@linkplain GapSearch never had it}, the examination {@linkplain #hasLostTrack fails}.
+ * may have lost such a change, or {@linkplain GapSearch never had it}, the examination {@linkplain
+ * #hasLostTrack fails}.
  *
  * <p>Nodes may be large, so they are read a {@linkplain PageSize page} at a time, each at a version
  * of its own. The session hears of all later changes to them anyway.

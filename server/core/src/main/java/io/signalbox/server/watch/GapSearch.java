@@ -41,7 +41,10 @@ final class GapSearch {
 
   /** Takes a listed watch that this connection has yet to arm. */
   void consider(LocalSubscription local) {
-    if (local.watch.isPersistent() && local.watch.canFire() && sinceZxid > 0 && local.loggedFrom > sinceZxid) {
+    if (local.watch.isPersistent()
+        && local.watch.canFire()
+        && sinceZxid > 0
+        && local.loggedFrom > sinceZxid) {
       waiting.add(new Visit(local, local.watch.path(), ""));
     }
   }
@@ -89,7 +92,8 @@ final class GapSearch {
               || (node.exists() && isUnlogged(node.content().mzxid(), visit));
       if (visit.local.watch.kind() == Watch.Kind.RECURSIVE && node.children().count() > 0) {
         List<String> names =
-            view.get(view.tables().nodes().createdChildNames(visit.path, visit.afterName, pageRows));
+            view.get(
+                view.tables().nodes().createdChildNames(visit.path, visit.afterName, pageRows));
         if (names.size() == pageRows) {
           further.add(new Visit(visit.local, visit.path, names.getLast()));
         }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Events lie in the session's log and in the shared feed, among changes that were not sent to
  * it. When those must go and the events must not, the {@link LogPacker} <i>folds</i> that stretch.
  * Events that have no room even so are <i>shed</i>. A mark then says that they are gone, until they
- * would have gone anyway. That the socket is rid of them shows nothing: a proxy takes for its client.
+ * would have gone anyway. That the socket is rid of them shows nothing: a proxy takes for its
+ * client.
  */
 final class Retention {
   /** With two more rounds this is within the time for which the shared feed waits for a session. */
@@ -226,7 +227,8 @@ final class Retention {
           || (hurries && round.delivered <= takenThrough)) {
         forget(round);
       }
-      if ((isOverdue && !isUntaken(round)) || allEventBytes - round.eventBytes >= MAX_BYTES_IN_FLIGHT) {
+      if ((isOverdue && !isUntaken(round))
+          || allEventBytes - round.eventBytes >= MAX_BYTES_IN_FLIGHT) {
         releasedThrough = Math.max(releasedThrough, round.delivered);
         dropAllButNewest(round, nowNanos);
       } else if (round.lastEvent <= droppedThrough) {

@@ -72,7 +72,8 @@ final class TallyKeeper {
     this.previousEpoch = watcher.identity.previousEpoch();
     this.lastZxidSeen = watcher.identity.handshake().lastZxidSeen();
     this.watches = watcher.watches;
-    this.mayLearnByXid = !watcher.identity.isResumed() && !watcher.identity.handshake().hasReadOnlyByte();
+    this.mayLearnByXid =
+        !watcher.identity.isResumed() && !watcher.identity.handshake().hasReadOnlyByte();
     this.minIntervalNanos = watcher.identity.timeoutNanos() / 3;
     this.nextAllowedNanos = context.loop().nowNanos();
   }
@@ -141,7 +142,8 @@ final class TallyKeeper {
     }
     isMarkedByXid = true;
     SessionUpdate update = new SessionUpdate(watcher);
-    update.add(0, into -> context.tables().unconfirmed().noteMatchesByXid(connection.session(), into));
+    update.add(
+        0, into -> context.tables().unconfirmed().noteMatchesByXid(connection.session(), into));
     update.commitAsStep(() -> {});
     return true;
   }
