@@ -237,6 +237,29 @@ class DamagedDiskTest {
   }
 
   @Test
+  void aDamagedOrderLogIsKeptForGoodIfItsNodeJoinsByForce() {
+    Story story = crashedAfterWriting(3, 100);
+    for (int node = 0; node < 2; node++) {
+      SimulatedDisk disk = story.cluster.disks[node];
+      flip(disk, inUse(disk, "order").getFirst(), 40);
+    }
+    SimulatedDisk disk = story.cluster.disks[0];
+    Map<String, ByteBuffer> damaged = contents(disk, "order");
+    story.cluster.restart();
+    story.letPass(2000);
+    story.forceRejoin();
+    story.awaitCaughtUp();
+    story.write(5);
+
+    story.cluster.losePower(0);
+    flip(disk, inUse(disk, "order").getFirst(), 40);
+    story.cluster.start(0);
+    story.awaitCaughtUp();
+    story.letPass(1000);
+    assertThat(contents(disk, "kept-").values()).containsExactlyElementsOf(damaged.values());
+  }
+
+  @Test
   void filesOfOthersAreLeftAloneOnANewDiskAndOnAUsedOne() {
     Story story = new Story(1, SimulatedCluster.TINY);
     story.cluster.crash();

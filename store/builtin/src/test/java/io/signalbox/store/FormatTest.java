@@ -155,6 +155,7 @@ class FormatTest {
         new WriteAheadLog(
             "with-secret", disk, new WriteAheadLog.Loops(loop, loop, loop, loop), 1000, () -> {});
     secret.setSecret(0x0102_0304_0506_0708L);
+    secret.useSecret(Release.FORMAT_0_3);
 
     secret.append(ByteBuffer.wrap(new byte[] {1, 2}));
     secret.sync();

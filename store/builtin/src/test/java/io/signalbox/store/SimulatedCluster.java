@@ -10,6 +10,8 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.HeapMemory;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
+import io.signalbox.store.disk.BlockFile;
+import io.signalbox.store.protocol.KeyHasher;
 import io.signalbox.store.protocol.StoreTuning;
 import io.signalbox.storechecker.Client;
 import java.nio.ByteBuffer;
@@ -85,6 +87,11 @@ public final class SimulatedCluster implements StoreUnderTest {
     marks = Stream.generate(SimulatedMarks::new).limit(disks.length).toArray(SimulatedMarks[]::new);
     processes = new Simulation.Process[disks.length];
     seeds.forEach(_ -> add());
+  }
+
+  public static long logSecretOf(SimulatedDisk disk) {
+    Identity.Stored stored = Identity.RECORDS.decode(BlockFile.readFirstBlock(disk, Identity.FILE));
+    return new KeyHasher(stored.clusterId(), stored.first()).logSecret();
   }
 
   public static Address address(int node) {

@@ -21,8 +21,9 @@ import java.util.function.BiConsumer;
  * power failure can keep a later sector and lose an earlier one, so a good record after a bad one
  * proves nothing by itself. One that was written after the bad one had been synced proves damage.
  *
- * <p>A file that is used again still holds what clients wrote, which may be made to look like
- * records. So since format 0.3 the checksums of a log of such data also cover a secret.
+ * <p>What clients wrote lies beyond the end of a file that is used again, and of one that is torn.
+ * It may be made to look like records. So the checksums of a log of such data also cover a secret.
+ * In a segment whose format is too old for that, nothing beyond the end proves anything.
  */
 final class Segment {
   static final int HEADER_BYTES = 4 * Integer.BYTES;
@@ -43,23 +44,40 @@ final class Segment {
   /** Zero for none. The record of the format is always without it. */
   private final long secret;
 
+  /** Whether it holds clients' data without a secret. */
+  private final boolean isForgeable;
+
   Segment(String name, long number, long secret, Disk.File file) {
+    this(name, number, secret, false, file);
+  }
+
+  private Segment(String name, long number, long secret, boolean isForgeable, Disk.File file) {
     this.secret = secret;
+    this.isForgeable = isForgeable;
     this.name = name;
     this.number = number;
     this.file = file;
   }
 
-  /** A file that exists, which has the secret if its format says so. */
+  /** A file that exists. */
   static Segment of(String name, long number, long secret, Disk.File file) {
-    Segment plain = new Segment(name, number, 0, file);
-    ByteBuffer format = plain.read(0);
+    ByteBuffer format = new Segment(name, number, 0, file).read(0);
     BlockFile.checkFormat(name, format);
-    return format.getInt(0) < Release.FORMAT_0_3 ? plain : new Segment(name, number, secret, file);
+    return inFormat(format.getInt(0), name, number, secret, file);
   }
 
-  void writeFormat() {
-    int format = secret == 0 ? BlockFile.FORMAT : Release.FORMAT_0_3;
+  /** It has the secret if its format says so. */
+  static Segment inFormat(int format, String name, long number, long secret, Disk.File file) {
+    return hasSecret(format)
+        ? new Segment(name, number, secret, file)
+        : new Segment(name, number, 0, secret != 0, file);
+  }
+
+  static boolean hasSecret(int format) {
+    return format >= Release.FORMAT_0_3;
+  }
+
+  void writeFormat(int format) {
     new Segment(name, number, 0, file)
         .append(ByteBuffer.allocate(Integer.BYTES).putInt(0, format), 0);
   }
@@ -147,6 +165,9 @@ final class Segment {
   /** Whether any record was written after the one at this offset had been synced. */
   @SuppressWarnings("ByteBufferBackingArray") // A file is read into a new array.
   private boolean provesSynced(long offset) {
+    if (isForgeable) {
+      return false;
+    }
     for (long start = offset; start < file.size(); start += SEARCHED_BYTES) {
       ByteBuffer piece =
           file.read(start, (int) Math.min(SEARCHED_BYTES + HEADER_BYTES - 1, file.size() - start));

@@ -121,6 +121,7 @@ final class OrderLog {
             loops,
             context.tuning().orderSegmentBytes(),
             this::onWalSynced);
+    wal.setSecret(context.hasher().logSecret());
   }
 
   /** Reads the log from disk. A damaged one is set aside, if there are peers to refill it. */
@@ -155,7 +156,7 @@ final class OrderLog {
     commitRound = Math.max(commitRound, entries.base().round());
     busyRound = entries.last().round();
     // A later layout may be from an upgrade that was never confirmed, and is about to be replaced.
-    requireKnownFormat(committedLayout());
+    takeUpFormatOf(committedLayout());
     syncedRound = entries.last().round();
   }
 
@@ -277,6 +278,11 @@ final class OrderLog {
     wal.sync();
   }
 
+  /** It is about to count as whole only because an operator has said so. */
+  void keepSetAside() {
+    wal.keepSetAside();
+  }
+
   void saveIncarnations(List<Incarnation> highest) {
     incarnations = highest;
     write(new Processes(highest));
@@ -309,7 +315,7 @@ final class OrderLog {
   void commit(long round) {
     Invariant.check(round <= last().round(), "a committed entry is in the log");
     if (round > commitRound) {
-      requireKnownFormat(entries.layoutAfter(round));
+      takeUpFormatOf(entries.layoutAfter(round));
       commitRound = round;
     }
   }
@@ -321,7 +327,7 @@ final class OrderLog {
   /** Drops everything, to go on from a committed entry that the leader has trimmed. */
   void beginAfter(Position base, Layout layout) {
     Invariant.check(base.round() > commitRound, "a committed entry is never replaced");
-    requireKnownFormat(layout);
+    takeUpFormatOf(layout);
     forgetAfter(commitRound);
     entries.beginAfter(base, layout);
     commitRound = base.round();
@@ -356,6 +362,14 @@ final class OrderLog {
       write(new Base(base, entries.layoutAfter(base.round()), true));
       trimmedSegment = segment;
       trimCount = wal.appendedCount();
+    }
+  }
+
+  /** Entries carry clients' data, but 0.4 cannot read this log with a secret. */
+  private void takeUpFormatOf(Layout committed) {
+    requireKnownFormat(committed);
+    if (committed.format() >= Release.FORMAT_0_5) {
+      wal.useSecret(Release.FORMAT_0_5);
     }
   }
 

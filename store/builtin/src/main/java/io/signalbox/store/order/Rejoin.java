@@ -220,6 +220,9 @@ final class Rejoin {
       decide();
     }
     if (floor.isPresent() && !log.synced().isBefore(floor.get())) {
+      if (forced) {
+        log.keepSetAside();
+      }
       joined = true;
       forced = false;
       givesUpCommitted = false;

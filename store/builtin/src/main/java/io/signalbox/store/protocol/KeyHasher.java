@@ -56,6 +56,12 @@ public final class KeyHasher {
             ^ (long) (name[offset] * GOLDEN_RATIO) << Integer.SIZE;
   }
 
+  /** The hashes are seeded with the store's random id, which no user of a server learns. */
+  public long logSecret() {
+    byte[] name = {'l', 'o', 'g'};
+    return hashOfGroup(name, 0, name.length);
+  }
+
   public int partitionOf(Key key) {
     return partitionOf(hashOfGroup(key), key.isBroadcast());
   }

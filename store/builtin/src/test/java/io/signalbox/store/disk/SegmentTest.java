@@ -35,7 +35,7 @@ class SegmentTest {
   private static Segment newSegment() {
     Disk.File file = new SimulatedDisk(new SplittableRandom(1)).create("log");
     Segment segment = new Segment("log", 1, 0, new InASmallHeap(file));
-    segment.writeFormat();
+    segment.writeFormat(BlockFile.FORMAT);
     return segment;
   }
 

@@ -7,6 +7,7 @@ import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.DiskException;
+import io.signalbox.runtime.Release;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
@@ -104,6 +105,21 @@ class WriteAheadLogTest {
     assertThat(rig.records).hasSize(1);
   }
 
+  @Property(seed = "1")
+  void aFileWithClientsDataIsUsedAgainOnlyUnderTheSecret(@ForAll boolean usesSecret) {
+    Rig rig = new Rig(1);
+    rig.secret = 1;
+    rig.usesSecret = usesSecret;
+    rig.reopen();
+    boolean hasRecycled = false;
+    for (int step = 0; step < 300; step++) {
+      rig.step();
+      hasRecycled |= rig.log.recycledBytes() > 0;
+    }
+
+    assertThat(hasRecycled).isEqualTo(usesSecret);
+  }
+
   @Property(tries = 20, seed = "1")
   void segmentsFromBeforeTheSecretAreStillRead(@ForAll long seed) {
     Rig rig = new Rig(seed);
@@ -131,6 +147,7 @@ class WriteAheadLogTest {
     long synced;
     long deletedThrough;
     long secret;
+    boolean usesSecret = true;
 
     Rig(long seed) {
       simulation = new Simulation(seed);
@@ -147,6 +164,9 @@ class WriteAheadLogTest {
       var all = new WriteAheadLog.Loops(loops.get(0), loops.get(1), loops.get(2), loops.get(3));
       log = new WriteAheadLog("test", disk, all, 300, () -> synced = recovered + log.syncedCount());
       log.setSecret(secret);
+      if (secret != 0 && usesSecret) {
+        log.useSecret(Release.FORMAT_0_3);
+      }
 
       Map<WriteAheadLog.Location, ByteBuffer> found = new LinkedHashMap<>();
       log.recover(

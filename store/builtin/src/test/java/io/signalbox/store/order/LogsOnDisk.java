@@ -3,6 +3,7 @@ package io.signalbox.store.order;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.Loop;
+import io.signalbox.store.SimulatedCluster;
 import io.signalbox.store.disk.WriteAheadLog;
 import java.util.function.Consumer;
 
@@ -38,8 +39,9 @@ public final class LogsOnDisk {
 
   private static void forEachRecord(SimulatedDisk disk, Consumer<OrderLog.LogRecord> action) {
     Loop loop = new Simulation(0).newProcess().newLoop();
-    new WriteAheadLog(
-            "order", disk.copy(), new WriteAheadLog.Loops(loop, loop, loop, loop), 1, () -> {})
-        .recover((_, body) -> action.accept(OrderLog.RECORDS.decode(body)), _ -> {});
+    var loops = new WriteAheadLog.Loops(loop, loop, loop, loop);
+    var wal = new WriteAheadLog("order", disk.copy(), loops, 1, () -> {});
+    wal.setSecret(SimulatedCluster.logSecretOf(disk.copy()));
+    wal.recover((_, body) -> action.accept(OrderLog.RECORDS.decode(body)), _ -> {});
   }
 }
