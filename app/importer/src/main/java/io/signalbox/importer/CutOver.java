@@ -30,6 +30,9 @@ final class CutOver implements AutoCloseable {
 
   private boolean knowsMembers;
 
+  /** The highest that a server which stands alone has shown, if the operator has named it. */
+  private long loneZxid;
+
   CutOver(
       Path file, DataFiles files, Membership membership, List<InetSocketAddress> clientAddresses) {
     this.membership = membership;
@@ -59,6 +62,10 @@ final class CutOver implements AutoCloseable {
       watch.get().update(ensemble);
     } else if (files.epoch() > 0 && !ensemble.hasOneVoter()) {
       watch = Optional.of(new EnsembleWatch(ensemble, files.memberId(), clientAddresses));
+    } else {
+      for (Optional<Probes.Status> status : Probes.each(clientAddresses, Probes::srvr)) {
+        loneZxid = Math.max(loneZxid, status.map(Probes.Status::zxid).orElse(0L));
+      }
     }
   }
 
@@ -83,6 +90,11 @@ final class CutOver implements AutoCloseable {
    * the operator's word for the last of those, and stands in for what could not be seen from here.
    */
   void requireEveryWrite(long loggedZxid) throws IOException {
+    if (loggedZxid < loneZxid) {
+      throw new CommandFailure(
+          "not cutting over, and the store is not served: ZooKeeper has committed the zxid 0x%x, but the log in %s ends at 0x%x"
+              .formatted(loneZxid, files.logFolder(), loggedZxid));
+    }
     watch.ifPresent(EnsembleWatch::catchUp);
     Optional<String> doubt = lastWrite().flatMap(last -> last.doubtAbout(loggedZxid));
     for (String word : words()) {

@@ -27,8 +27,9 @@ final class EnsembleWatch implements AutoCloseable {
   private static final Duration MEMBERS_INTERVAL = Duration.ofSeconds(1);
 
   private final ScheduledExecutorService threads =
-      Executors.newScheduledThreadPool(3, Thread.ofPlatform().daemon().factory());
-  private final LastWrite lastWrite = new LastWrite();
+      Executors.newScheduledThreadPool(4, Thread.ofPlatform().daemon().factory());
+  private final Stopwatch time = new Stopwatch();
+  private final LastWrite lastWrite;
   private final long followed;
   private final List<InetSocketAddress> named;
   private volatile EnsembleConfig config;
@@ -55,9 +56,11 @@ final class EnsembleWatch implements AutoCloseable {
     this.followed = followed;
     this.named = named;
     findClientPort();
+    this.lastWrite = new LastWrite(time.nanos());
     askLeader();
     repeat(LEADER_INTERVAL, this::askLeader);
     repeat(MEMBERS_INTERVAL, this::lookAtMembers);
+    repeat(MEMBERS_INTERVAL, this::findClientPortIfNeeded);
     repeat(LEADER_INTERVAL, this::lookIfAMemberSeemsGone);
   }
 
@@ -72,6 +75,7 @@ final class EnsembleWatch implements AutoCloseable {
 
   /** Returns once what has happened so far is in the {@link #lastWrite}. */
   void catchUp() {
+    lookAtMembers();
     askLeader();
   }
 
@@ -86,7 +90,7 @@ final class EnsembleWatch implements AutoCloseable {
   }
 
   private synchronized void askLeader() {
-    long askedNanos = System.nanoTime();
+    long askedNanos = time.nanos();
     Optional<Status> answer =
         statuses(leader.isEmpty() ? clientAddresses() : leader)
             .filter(Status::leads)
@@ -95,13 +99,16 @@ final class EnsembleWatch implements AutoCloseable {
     if (answer.isPresent()) {
       lastWrite.onLeader(answer.get().zxid(), askedNanos);
     } else if (lastWrite.hasLeader()) {
-      lastWrite.onLeaderLost(askedNanos, mayOthersHaveQuorum(), System.nanoTime());
+      lastWrite.onLeaderLost(askedNanos, mayOthersHaveQuorum(), time.nanos());
     }
   }
 
   private void lookAtMembers() {
-    long askedNanos = System.nanoTime();
-    lastWrite.onOthers(mayOthersHaveQuorum(), askedNanos, System.nanoTime());
+    long askedNanos = time.nanos();
+    lastWrite.onOthers(mayOthersHaveQuorum(), askedNanos, time.nanos());
+  }
+
+  private void findClientPortIfNeeded() {
     if (found.isEmpty() && !lastWrite.hasLeader()) {
       findClientPort();
     }
@@ -115,8 +122,7 @@ final class EnsembleWatch implements AutoCloseable {
     int before = localThreads;
     localThreads = countLocalThreads();
     if (localThreads < before) {
-      long askedNanos = System.nanoTime();
-      lastWrite.onOthers(mayOthersHaveQuorum(), askedNanos, System.nanoTime());
+      lookAtMembers();
     }
   }
 

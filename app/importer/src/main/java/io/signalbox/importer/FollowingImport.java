@@ -136,15 +136,22 @@ final class FollowingImport {
       next =
           isStuck
               ? "Do not cut over: this server's log has fallen behind the ensemble's"
-              : "Do not cut over: no leader answers 'srvr', and other members may be serving."
-                  + " Follow the one that leads, or name the members with --zookeeper";
+              : lastWrite.hasLeader()
+                  ? "Do not cut over yet: the leader or this import was paused. Waiting for the leader"
+                      + " to show that it still leads"
+                  : "Do not cut over: no leader answers 'srvr', and other members may be serving."
+                      + " Follow the one that leads, or name the members with --zookeeper";
     } else if (!cutOver.knowsMembers()) {
       next =
           "Do not cut over: the members are not known, since the file that this server runs by was"
               + " not found or has changed. Name it with --zookeeper-config";
     } else if (wasKnown && lastWrite.isKnown() && !isBehind) {
       next = "Safe to stop ZooKeeper: this server's log has every acknowledged write";
-    } else if (!advice.isEmpty() && !lastWrite.isKnown() && lastWrite.hasLeader() && !isStuck) {
+    } else if (!advice.isEmpty()
+        && !lastWrite.isKnown()
+        && lastWrite.hasLeader()
+        && !isStuck
+        && !lastWrite.mayHaveBeenMissed()) {
       next = "The other members could commit without this one. Stop some before the cut-over";
     }
     if (!next.equals(advice)) {

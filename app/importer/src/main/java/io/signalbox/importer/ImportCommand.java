@@ -176,6 +176,11 @@ public final class ImportCommand implements Runnable {
 
   private Inventory follow(DataFiles files, Target target, Report report)
       throws IOException, InterruptedException {
+    if (LocalServer.withAnotherLog(files).orElse(null) instanceof ProcessHandle server) {
+      throw new CommandFailure(
+          "ZooKeeper, which is the process %d, does not keep its log in %s: give its dataLogDir as --log-dir"
+              .formatted(server.pid(), files.logFolder()));
+    }
     var membership = new Membership(files, Optional.ofNullable(zooKeeperConfig));
     try (CutOver cutOver = new CutOver(cutOverFile, files, membership, clientAddresses)) {
       while (true) {

@@ -30,8 +30,21 @@ final class LocalServer {
                     .map(process -> "the process " + process.pid() + " is ZooKeeper on that data"));
   }
 
-  /** Its arguments are either a configuration file, or a port, the directory and perhaps more. */
+  /** One that has these snapshots, but keeps its log in another folder than theirs. */
+  static Optional<ProcessHandle> withAnotherLog(DataFiles files) throws IOException {
+    return LocalProcesses.withFileOpenIn(files.logFolder().toRealPath()).isPresent()
+        ? Optional.empty()
+        : LocalProcesses.others()
+            .filter(it -> runsOn(it, files) && !uses(it, "dataLogDir", files.logFolder()))
+            .findFirst();
+  }
+
   static boolean runsOn(ProcessHandle process, DataFiles files) {
+    return uses(process, "dataDir", files.snapshotFolder());
+  }
+
+  /** Its arguments are either a configuration file, or a port, the directory and perhaps more. */
+  private static boolean uses(ProcessHandle process, String setting, Path folder) {
     List<String> arguments =
         LocalProcesses.commandOf(process).stream()
             .dropWhile(word -> !MAIN_CLASSES.contains(word))
@@ -41,13 +54,15 @@ final class LocalServer {
       return false;
     }
     try {
-      String directory =
-          arguments.size() == 1
-              ? load(LocalProcesses.resolve(process, arguments.getFirst()))
-                  .getProperty("dataDir", "")
-              : arguments.get(1);
+      String directory;
+      if (arguments.size() == 1) {
+        Properties settings = load(LocalProcesses.resolve(process, arguments.getFirst()));
+        directory = settings.getProperty(setting, settings.getProperty("dataDir", ""));
+      } else {
+        directory = arguments.get(1);
+      }
       Path data = LocalProcesses.resolve(process, directory.strip());
-      return Files.isSameFile(data.resolve(DataFiles.FOLDER), files.snapshotFolder());
+      return Files.isSameFile(data.resolve(DataFiles.FOLDER), folder);
     } catch (IOException | IllegalArgumentException anothersOrGone) {
       return false;
     }

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The orders in which an ensemble can stop, and which of them show its last write. */
 class LastWriteTest {
-  private final LastWrite lastWrite = new LastWrite();
+  private final LastWrite lastWrite = new LastWrite(0);
   private long zxid = 0x1_0000_0001L;
   private long nowNanos;
 
@@ -84,6 +86,58 @@ class LastWriteTest {
     leadFor(200, 1);
 
     assertThat(lastWrite.doubtAbout(zxid)).isEmpty();
+  }
+
+  /** Meanwhile a member was started, served with another, and both were stopped. */
+  @Test
+  void whatWasShownIsVoidAfterAPauseOfTheImportItself() {
+    others(false);
+    leadFor(200, 1);
+    pause();
+    leadFor(1000, 1);
+    others(false);
+    loseLeader(false);
+
+    assertThat(lastWrite.doubtAbout(zxid).orElseThrow()).contains("not watched");
+  }
+
+  @Test
+  void soItIsIfThePauseComesAfterAllHaveStopped() {
+    others(false);
+    leadFor(200, 1);
+    loseLeader(false);
+    pause();
+    others(false);
+
+    assertThat(lastWrite.doubtAbout(zxid)).isPresent();
+  }
+
+  @Test
+  void aLeaderThatWakesWithTheImportShowsNothingOfOthersThatHaveGoneMeanwhile() {
+    pause();
+    others(false);
+    leadFor(1000, 0);
+    loseLeader(false);
+
+    assertThat(lastWrite.doubtAbout(zxid)).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "0, 15"})
+  void aLeaderThatGoesOnAfterAPauseEndsTheDoubt(int writesBetweenLooks, int seconds) {
+    others(false);
+    pause();
+    for (int second = 0; second < seconds; second++) {
+      others(false);
+      assertThat(lastWrite.isKnown()).isFalse();
+      leadFor(1000, writesBetweenLooks);
+    }
+
+    assertThat(lastWrite.doubtAbout(zxid)).isEmpty();
+  }
+
+  private void pause() {
+    nowNanos += MILLISECONDS.toNanos(4000);
   }
 
   private void leadFor(int millis, int writesBetweenLooks) {
