@@ -64,17 +64,14 @@ final class Identity {
   private static final int LISTENING_TICKS =
       (int) Duration.ofMillis(1250).dividedBy(NodeContext.TICK);
 
-  /** A force that changes nothing in this time must not take effect later, unasked. */
-  private static final int FORCED_TICKS = 2 * LISTENING_TICKS;
-
   private final StoreSettings settings;
   private final Disk disk;
+  private final Force force;
   private final Map<Long, Message.Introduction> introductions = new TreeMap<>();
   private Optional<Stored> stored = Optional.empty();
   private volatile List<Address> nextSeeds;
   private boolean mayGrow;
   private boolean isConfirmed;
-  private int forcedTicks;
   private long joining;
   private int ticksToListen;
   private int ticksToListenIfMoved;
@@ -87,7 +84,8 @@ final class Identity {
   /**
    * @param hasFixedPort if not, no peer can know where to call it, and it need not listen for any
    */
-  Identity(StoreSettings settings, Disk disk, boolean hasFixedPort) {
+  Identity(StoreSettings settings, Disk disk, Force force, boolean hasFixedPort) {
+    this.force = force;
     this.settings = settings;
     this.ticksToListen = hasFixedPort ? LISTENING_TICKS : 0;
     this.ticksToListenIfMoved = hasFixedPort ? LISTENING_TICKS : 0;
@@ -124,17 +122,9 @@ final class Identity {
     return !isOnlyVoter() || (nextSeeds.contains(applicant) && !staysAlone());
   }
 
-  /** The operator says that the nodes which it hears are all that it need wait for. */
-  void force() {
+  /** The operator says that the store has no nodes besides those that this one knows of. */
+  void onForce() {
     isConfirmed = true;
-    forcedTicks = FORCED_TICKS;
-  }
-
-  /** Whether it has just been told to do without some nodes, which then holds for its log too. */
-  boolean takeForce() {
-    boolean wasForced = forcedTicks > 0;
-    forcedTicks = 0;
-    return wasForced;
   }
 
   /** Zero while it has none. */
@@ -262,7 +252,6 @@ final class Identity {
    */
   boolean confirm(Collection<Report> peers, Member self, RandomGenerator random) {
     ticksToListen = Math.max(0, ticksToListen - 1);
-    forcedTicks = Math.max(0, forcedTicks - 1);
     obstacle = "waiting for most nodes to agree on the cluster's identity";
     if (stored.isEmpty()) {
       find(peers, self, random);
@@ -283,7 +272,7 @@ final class Identity {
     }
     // With nobody missing, a force is only the confirmation that an only voter needs at each start.
     if (isOnlyVoter() && otherSeeds(peers).stream().allMatch(Optional::isPresent)) {
-      forcedTicks = 0;
+      force.drop();
     }
     if (isOnlyVoter() && !isStillOnlyVoter(peers)) {
       obstacle = "waiting to hear from the other store.nodes whether the store has grown";
@@ -306,12 +295,12 @@ final class Identity {
   }
 
   private boolean isSharedByMost(List<Integer> nodes, Collection<Report> peers) {
-    IntPredicate shares =
-        node ->
-            node == node()
-                || peers.stream()
-                    .anyMatch(it -> it.clusterId() == clusterId() && it.self().id() == node);
+    IntPredicate shares = node -> node == node() || isHeardIn(clusterId(), node, peers);
     return !Planner.losesMajority(nodes, shares.negate());
+  }
+
+  private static boolean isHeardIn(long clusterId, int node, Collection<Report> peers) {
+    return peers.stream().anyMatch(it -> it.clusterId() == clusterId && it.self().id() == node);
   }
 
   private boolean isOnlyVoter() {
@@ -322,7 +311,7 @@ final class Identity {
   private boolean isStillOnlyVoter(Collection<Report> peers) {
     long epoch = stored.orElseThrow().latest.epoch();
     return hasListened()
-        && (forcedTicks > 0 || otherSeeds(peers).stream().allMatch(Optional::isPresent))
+        && awaitsNoSeed(peers)
         && peers.stream()
             .noneMatch(it -> it.clusterId() == clusterId() && it.layoutEpoch() > epoch);
   }
@@ -336,7 +325,7 @@ final class Identity {
 
   /** One that has other seeds waits for those instead, unless it is forced not to. */
   private boolean hasListened() {
-    return ticksToListen == 0 || (settings.seeds().size() > 1 && forcedTicks == 0);
+    return ticksToListen == 0 || (settings.seeds().size() > 1 && !force.isGiven());
   }
 
   private boolean isAlone() {
@@ -365,7 +354,7 @@ final class Identity {
       if (introductions.get(id) instanceof Message.Introduction it
           && (joining == id
               || mostOthersAreIn(it, peers)
-              || ((heardAll || forcedTicks > 0) && ids.size() == 1))) {
+              || ((heardAll || awaitsNoSeed(peers)) && ids.size() == 1))) {
         joining = id;
         obstacle = "waiting to be admitted" + conditionOfAdmission(it.latest());
         it.latest()
@@ -384,6 +373,12 @@ final class Identity {
           seeds.stream().allMatch(it -> it.orElseThrow().founding() == settings.founding()),
           random);
     }
+  }
+
+  private boolean awaitsNoSeed(Collection<Report> peers) {
+    return settings.seeds().stream()
+        .filter(seed -> !seed.equals(settings.address()) && !force.givesUp(seed))
+        .allMatch(seed -> peers.stream().anyMatch(it -> it.self().address().equals(seed)));
   }
 
   /** The report of each, if it is heard. */
@@ -406,7 +401,10 @@ final class Identity {
     Layout layout = store.latest();
     int others =
         layout.members().size() - (layout.memberAt(settings.address()).isPresent() ? 1 : 0);
-    return count(peers, store.clusterId()) > others / 2;
+    return count(peers, store.clusterId()) > others / 2
+        || (layout.voters().size() > 1
+            && !Planner.losesMajority(
+                layout.voters(), node -> !isHeardIn(store.clusterId(), node, peers)));
   }
 
   private void found(List<Member> seeds, boolean allAgree, RandomGenerator random) {

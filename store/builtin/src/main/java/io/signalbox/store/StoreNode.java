@@ -73,6 +73,7 @@ public final class StoreNode {
   private final Identity identity;
   private final Watchdog watchdog;
   private final Gossip gossip = new Gossip();
+  private final Force force = new Force();
   private final List<Mailbox> mailboxes = new ArrayList<>();
   private final List<Frontend> frontends = new ArrayList<>();
   private final List<Runnable> removalListeners = new ArrayList<>();
@@ -191,7 +192,7 @@ public final class StoreNode {
 
   private Identity identityOrClose(boolean hasFixedPort) {
     try {
-      return new Identity(settings, disk, hasFixedPort);
+      return new Identity(settings, disk, force, hasFixedPort);
     } catch (DiskException | FormatMismatch unusable) {
       listener.close();
       throw unusable;
@@ -227,6 +228,7 @@ public final class StoreNode {
   private void tick() {
     loop.schedule(NodeContext.TICK, this::tick);
     gossip.tick(report());
+    force.tick(gossip.peers());
     if (parts.isEmpty() && !isRemoved() && identity.confirm(gossip.peers(), self(), random)) {
       assemble();
     }
@@ -244,9 +246,7 @@ public final class StoreNode {
       watchdog.tick(view, identity.node());
       parts.get().order().onView(view);
       parts.get().data().tick(view);
-      if (identity.takeForce()) {
-        parts.get().order().forceRejoin();
-      }
+      force.take(view.layout(), identity.node()).ifPresent(parts.get()::force);
       if (view.layout().voters().contains(identity.node())) {
         Message ping = new Message.Ping(loop.nowNanos() & ~1L);
         view.layout().voters().forEach(node -> gossipMailbox.send(node, ping));
@@ -505,8 +505,10 @@ public final class StoreNode {
                   parts.ifPresent(own -> own.order().raiseFormat(it.format()));
               case Message.SetCopies it ->
                   parts.ifPresent(own -> own.order().setCopies(it.copies()));
-              case Message.ForceRejoin _ ->
-                  parts.ifPresentOrElse(NodeComponents::force, identity::force);
+              case Message.ForceRejoin _ -> {
+                force.give();
+                identity.onForce();
+              }
             }
             gossip.capacityOf(identity.node()).ifPresent(done);
             done.accept(new Message.Status(gossip.forOperator(reportToShow()), identity.layout()));

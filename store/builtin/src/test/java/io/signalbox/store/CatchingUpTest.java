@@ -39,6 +39,7 @@ class CatchingUpTest {
     story.letPass(2000);
     cluster.start(behind);
     story.letPass(2000);
+    story.awaitTheirLoss();
     delaySections(cluster, survivor);
     story.forceRejoin();
     story.letPass(1000);

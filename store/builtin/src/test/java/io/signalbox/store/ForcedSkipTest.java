@@ -120,6 +120,7 @@ class ForcedSkipTest {
     cluster.process(2).pause();
     loseSections(story, 0, 1);
     story.letPass(2000);
+    story.awaitTheirLoss();
     story.storeOperator().forceRejoin(_ -> {});
     story.letPass(millis);
 
@@ -152,6 +153,7 @@ class ForcedSkipTest {
       cluster.losePower(2);
       loseSections(story, 0, 1);
       story.letPass(2000);
+      story.awaitTheirLoss();
       story.storeOperator().forceRejoin(_ -> {});
       story.letPass(millis);
       int leader = leaderAsKnownTo(story, 0);
@@ -181,6 +183,7 @@ class ForcedSkipTest {
       story.cluster.process(2).pause();
       loseSections(story, 0, 1);
       story.letPass(2000);
+      story.awaitTheirLoss();
       story.storeOperator().forceRejoin(_ -> {});
       story.letPass(millis);
       story.cluster.process(2).resume();
@@ -289,6 +292,7 @@ class ForcedSkipTest {
     story.cluster.start(0);
     story.cluster.start(1);
     story.letPass(2000);
+    story.awaitTheirLoss();
     story.forceRejoin();
     story.letPass(3000);
     story.cluster.start(2);

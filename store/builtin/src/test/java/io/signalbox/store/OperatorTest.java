@@ -89,6 +89,7 @@ class OperatorTest {
     assertThat(story.status().health()).isEqualTo(Health.UNAVAILABLE);
     assertThat(story.status().render()).contains("rejoining: waiting to hear from node 3");
 
+    story.awaitTheirLoss();
     story.forceRejoin();
     story.assertNothingLost();
   }
@@ -138,6 +139,7 @@ class OperatorTest {
     story.cluster.start(forgetful);
     story.cluster.start(laggard);
     story.letPass(1000);
+    story.awaitTheirLoss();
     story.forceRejoin();
     story.letPass(3000);
 
@@ -161,6 +163,7 @@ class OperatorTest {
       story.cluster.start(node);
     }
     story.letPass(2000);
+    story.awaitTheirLoss();
     story.forceRejoin();
     story.letPass(3000);
     byte[] peers = story.valueAt(story.tryFreshVersion().orElseThrow(), Story.key(0));
@@ -370,6 +373,7 @@ class OperatorTest {
     story.letPass(5000);
     assertThat(story.status().describe(0)).contains("waiting to hear from node 3");
 
+    story.awaitTheirLoss();
     story.forceRejoin();
     story.letPass(5000);
     assertThat(story.status().describe(0)).contains("disk is an old copy");
@@ -437,6 +441,7 @@ class OperatorTest {
     cluster.start(2);
     story.letPass(3000);
     cluster.losePower(added);
+    story.awaitTheirLoss();
     story.forceRejoin();
     story.letPass(3000);
 

@@ -116,6 +116,11 @@ final class Story {
     this.<StoreStatus>await(storeOperator()::forceRejoin);
   }
 
+  /** Until a force would give up the nodes that are silent now. */
+  void awaitTheirLoss() {
+    letPass((int) Force.SILENCE.plusSeconds(1).toMillis());
+  }
+
   void remove(int node) {
     this.<StoreStatus>await(done -> storeOperator().remove(node, done));
   }

@@ -4,6 +4,8 @@ import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.store.StoreOperator;
 import io.signalbox.store.StoreStatus;
+import io.signalbox.store.layout.Member;
+import io.signalbox.store.protocol.GossipView;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,8 +20,9 @@ public final class ForceRejoinCommand implements Runnable {
       this can lose acknowledged writes.
       A restarted node waits for all its peers because it cannot tell whether its own disk is an
       old copy. If every node that is running has all that it ever wrote, nothing is lost. If one
-      has an old, empty or repaired disk, writes that only it and the missing node held are lost:
-      a lock may get two owners. Then restart every server, and wipe the missing node before it
+      has an old, empty or repaired disk, writes that only it and the missing node held are lost.
+      Since nobody can tell, every session ends, and new locks wait for session.max-timeout. A
+      server that has seen lost writes stops: start it again. Wipe the missing node before it
       comes back.
       The only voter of a store that may grow waits for this command at every start. That is safe
       if store.nodes on that machine names every node that the store has ever had, they are all
@@ -48,8 +51,20 @@ public final class ForceRejoinCommand implements Runnable {
       throw new CommandFailure("no store node answered");
     }
     System.out.println("Told " + told + " store nodes. Follow them with 'signalbox status'.");
+    status.view().ifPresent(ForceRejoinCommand::nameTheSilent);
     if (status.lostPartitions().orElse(null) instanceof String loss) {
       throw new CommandFailure(loss);
+    }
+  }
+
+  private static void nameTheSilent(GossipView view) {
+    for (Member member : view.layout().members()) {
+      if (view.isSilent(member.id())) {
+        System.out.printf(
+            "Node %d (%s) is given up only if it had been silent for 10 s. If the others still"
+                + " wait for it 10 s from now, run this again.%n",
+            member.id() + 1, member.address());
+      }
     }
   }
 }

@@ -2,7 +2,9 @@ package io.signalbox.store.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.signalbox.contract.Loss;
 import io.signalbox.runtime.Address;
+import io.signalbox.runtime.FormatMismatch;
 import io.signalbox.runtime.Release;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
@@ -179,7 +181,20 @@ final class Nodes {
   }
 
   void onCommitted(Position position) {
-    committed = committed.max(position);
+    if (committed.isBefore(position)) {
+      requireNotLost(committed, position);
+      committed = position;
+    }
+  }
+
+  /**
+   * Ends the process if a log that reaches the second entry must lack the first. Its caches and
+   * versions are then of another history, so no answer would be right.
+   */
+  static void requireNotLost(Position committed, Position later) {
+    if (later.isBefore(committed) || later.round() < committed.round()) {
+      throw new FormatMismatch(Loss.OUTLIVED);
+    }
   }
 
   void tick() {

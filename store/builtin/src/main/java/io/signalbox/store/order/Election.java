@@ -1,5 +1,6 @@
 package io.signalbox.store.order;
 
+import io.signalbox.runtime.Release;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.OrderMessage;
@@ -74,6 +75,8 @@ final class Election {
   private long silentTicks;
   private long excusedTicks;
   private @Nullable Report leadersReport;
+  private Map<Integer, Report> reports = Map.of();
+  private boolean wasWonInDoubt;
   private int failures;
   private int lastLeader = Consensus.NOBODY;
   private long token;
@@ -106,6 +109,7 @@ final class Election {
 
     long ballot;
     boolean isCandidate;
+    boolean hasDoubtfulVote;
     long ticks;
 
     Campaign(int term, boolean invited, long ballot) {
@@ -148,6 +152,7 @@ final class Election {
 
   @SuppressWarnings("ReferenceEquality") // A busy node's new report may say just what its last did.
   void onView(GossipView view) {
+    reports = view.reports();
     Report last = leadersReport;
     leadersReport = view.reports().get(consensus.leader());
     if (leadersReport != null
@@ -240,16 +245,35 @@ final class Election {
             });
   }
 
+  void onDoubtfulVote(int node, OrderMessage.DoubtfulVote vote) {
+    campaign.filter(it -> it.term == vote.term()).ifPresent(it -> it.hasDoubtfulVote = true);
+    onVote(node, new OrderMessage.Vote(vote.term(), vote.ballot(), true));
+  }
+
+  /** Whether this node's last win had the vote of one {@linkplain Rejoin in doubt}. */
+  boolean wasWonInDoubt() {
+    return wasWonInDoubt;
+  }
+
   /** Does whatever has become possible. */
   void advance() {
     if (promised.isPresent() && log.isTermSynced()) {
-      context.sender().send(promised.get().candidate, promised.get().vote);
+      context.sender().send(promised.get().candidate, messageOf(promised.get()));
       promised = Optional.empty();
     }
     campaign =
         campaign.filter(
             it -> mayStand() && consensus.term() == (it.isCandidate ? it.term : it.term - 1));
     campaign.ifPresent(this::advance);
+  }
+
+  private OrderMessage messageOf(Promised it) {
+    boolean isForOldRelease =
+        reports.get(it.candidate) instanceof Report report
+            && report.release().newestFormat() < Release.FORMAT_0_5;
+    return rejoin.isInDoubt() && !isForOldRelease
+        ? new OrderMessage.DoubtfulVote(it.vote.term(), it.vote.ballot())
+        : it.vote;
   }
 
   private void advance(Campaign it) {
@@ -260,6 +284,7 @@ final class Election {
       ask(it);
     }
     if (it.isCandidate && log.isTermSynced() && isMajority(it.votes)) {
+      wasWonInDoubt = it.hasDoubtfulVote || rejoin.isInDoubt();
       consensus.becomeLeader();
       campaign = Optional.empty();
       onLeaderHeard(context.self());

@@ -38,6 +38,11 @@ import java.util.stream.Stream;
  * <p>A node that can prove a {@link CleanStop} has forgotten nothing, and needs no floor. Nor has
  * the heir of a {@link CrashMark}, unless its machine was restored with its memory. So that takes a
  * floor all the same, but from any majority, of which it may be one.
+ *
+ * <p>A node that an operator forces to go on with less is <i>in doubt</i>: a leader that has its
+ * vote may lack committed entries. That lasts until a leader has committed an entry, which is a
+ * {@link LossEntry} if it had such a vote. Meanwhile it vouches for nothing, to peers, to clients
+ * or to its own next process.
  */
 final class Rejoin {
   /** The leader may merely be the last to answer, and a new term would depose it. */
@@ -46,11 +51,11 @@ final class Rejoin {
   /** A node that answered once and does not take up the new term in this time has gone. */
   private static final int FENCE_PATIENCE_TICKS = 120;
 
-  /** After a force, a node that has not answered for this long is taken to be lost. */
-  private static final int FORCE_PATIENCE_TICKS = 120;
-
   /** An heir waits so long for all the voters, since one that is merely late may be leading. */
   private static final int HEIR_PATIENCE_TICKS = 20;
+
+  /** A node in doubt skips so many terms or more, since two logs must never share one. */
+  private static final int SKIPPED_TERMS = 10_000;
 
   private final NodeContext context;
   private final OrderLog log;
@@ -61,9 +66,10 @@ final class Rejoin {
   /** Those whose answers are from their present processes. Any other can only raise the floor. */
   private final Set<Integer> witnesses = new TreeSet<>();
 
-  private final Map<Integer, Long> answeredAtTicks = new TreeMap<>();
+  /** Those that a force gave up, and that have not been heard since. */
+  private final Set<Integer> lost = new TreeSet<>();
+
   private long ticks;
-  private long forcedAtTicks;
 
   private Optional<GossipView> view = Optional.empty();
   private Optional<Position> floor = Optional.empty();
@@ -77,6 +83,7 @@ final class Rejoin {
   private boolean forced;
   private boolean givesUpCommitted;
   private boolean joined;
+  private boolean isInDoubt;
   private boolean abandoned;
   private boolean isHeir;
 
@@ -91,13 +98,22 @@ final class Rejoin {
     return joined;
   }
 
+  boolean isInDoubt() {
+    return isInDoubt;
+  }
+
+  /** Whether others may rely on its log to have all that this member has acknowledged. */
+  boolean vouches() {
+    return joined && !isInDoubt;
+  }
+
   void setHeir(boolean newIsHeir) {
     isHeir = newIsHeir;
   }
 
   /** Whether its log has all that this member has promised, and no other disk can claim as much. */
   boolean remembersAll() {
-    return joined || (isHeir && CleanStop.isSpent(log, answers.keySet()));
+    return vouches() || (isHeir && !isInDoubt && CleanStop.isSpent(log, answers.keySet()));
   }
 
   Position floor() {
@@ -113,9 +129,8 @@ final class Rejoin {
     } else if (lacksCommitted) {
       return "committed writes are missing, so a voter's disk is an old copy: start it on its newest";
     }
-    Stream<Integer> awaited = isAmongFewVoters() ? otherMembers() : peers();
     List<String> silent =
-        awaited.filter(it -> !witnesses.contains(it)).map(it -> "node " + (it + 1)).toList();
+        awaited().filter(it -> !witnesses.contains(it)).map(it -> "node " + (it + 1)).toList();
     return !silent.isEmpty()
         ? "waiting to hear from " + String.join(" and ", silent)
         : hasHeardEnough() || showsNewStore()
@@ -124,13 +139,16 @@ final class Rejoin {
   }
 
   /**
-   * Goes on with whichever peers have answered, at the risk of losing acknowledged entries. Those
-   * that a learner has are given up only once the operator can have seen that they are missing.
+   * Goes on without these peers, at the risk of losing acknowledged entries. Those that a learner
+   * has are given up only once the operator can have seen that they are missing.
    */
-  void force() {
+  void force(Set<Integer> givenUp) {
     forced = true;
     givesUpCommitted |= lacksCommitted;
-    forcedAtTicks = ticks;
+    lost.clear();
+    lost.addAll(givenUp);
+    answers.keySet().removeAll(lost);
+    witnesses.removeAll(lost);
   }
 
   /** Another process has spoken as this node, and may have promised what this one lacks. */
@@ -163,7 +181,7 @@ final class Rejoin {
         consensus.term(),
         consensus.isLeader(),
         log.isWhole(),
-        joined,
+        vouches(),
         redeemed,
         log.last(),
         ownVoterSets());
@@ -171,13 +189,14 @@ final class Rejoin {
 
   void onView(GossipView newView) {
     view = Optional.of(newView);
+    lost.removeAll(newView.reports().keySet());
   }
 
   void onAnswer(int node, OrderMessage.SurveyAnswer answer) {
     if (!joined && answer.question() == question) {
       answers.put(node, answer);
       witnesses.add(node);
-      answeredAtTicks.put(node, ticks);
+      lost.remove(node);
     }
   }
 
@@ -195,7 +214,6 @@ final class Rejoin {
     if (fenceTerm > 0 && ++fenceTicks > FENCE_PATIENCE_TICKS) {
       answers.values().removeIf(answer -> answer.currentTerm() < fenceTerm);
     }
-    answers.keySet().removeIf(this::isGivenUp);
     witnesses.retainAll(answers.keySet());
     leaderlessTicks = hasHeardEnough() ? leaderlessTicks + 1 : 0;
     Stream.concat(peers(), otherMembers())
@@ -211,27 +229,37 @@ final class Rejoin {
 
   /** Does whatever has become possible. */
   void advance() {
-    if (joined || abandoned) {
+    if (vouches() || abandoned) {
       return;
     }
-    if (CleanStop.isRedeemed(log, answers)) {
+    if (!joined && CleanStop.isRedeemed(log, answers)) {
       settle(Position.START);
-    } else if (hasHeardEnough()) {
+    } else if (!joined && hasHeardEnough()) {
       decide();
     }
     if (floor.isPresent() && !log.synced().isBefore(floor.get())) {
-      if (forced) {
-        log.keepSetAside();
-      }
       joined = true;
       forced = false;
       givesUpCommitted = false;
       floor = Optional.empty();
+      log.saveState(log.term(), log.isWhole() || !isInDoubt);
+    }
+    if (joined
+        && isInDoubt
+        && consensus.leader() != Consensus.NOBODY
+        && log.committed().term() == consensus.term()) {
+      isInDoubt = false;
+      log.keepSetAside();
       log.saveState(log.term(), true);
     }
   }
 
   private void decide() {
+    if (!isInDoubt && (givesUpCommitted || !hasHeardEnoughWithoutForce())) {
+      isInDoubt = true;
+      fenceTerm = 0;
+      fenceTicks = 0;
+    }
     List<OrderMessage.SurveyAnswer> heard =
         peers().filter(answers::containsKey).map(answers::get).toList();
     int term = heard.stream().mapToInt(OrderMessage.SurveyAnswer::currentTerm).max().orElse(0);
@@ -247,13 +275,13 @@ final class Rejoin {
       lacksCommitted = !hasLeader && !givesUpCommitted && isKnownToLack(best, heard.isEmpty());
       if (!lacksCommitted) {
         // If an only voter led a term twice, its learners could not tell the two logs apart.
-        consensus.observe(heard.isEmpty() ? highestTerm() : term);
+        consensus.observe(heard.isEmpty() ? pastLostTerms(highestTerm()) : term);
         settle(best);
       }
     } else if (fenceTerm == 0
         && voterSets().stream().anyMatch(voters -> voters.contains(context.self()))
         && (peers().allMatch(answers::containsKey) || leaderlessTicks > LEADER_PATIENCE_TICKS)) {
-      fenceTerm = Math.max(term, consensus.term()) + 1;
+      fenceTerm = pastLostTerms(Math.max(term, consensus.term())) + 1;
       consensus.observe(fenceTerm);
       tick();
     }
@@ -270,6 +298,14 @@ final class Rejoin {
         .isPresent();
   }
 
+  /** The skip is uneven, since the same old disks may be forced a second time. */
+  private int pastLostTerms(int term) {
+    return isInDoubt
+        ? Math.max(Math.max(term, consensus.term()), highestTerm())
+            + context.random().nextInt(SKIPPED_TERMS, 2 * SKIPPED_TERMS)
+        : term;
+  }
+
   private int highestTerm() {
     return answers.values().stream().mapToInt(it -> it.currentTerm()).max().orElse(0);
   }
@@ -283,23 +319,28 @@ final class Rejoin {
   }
 
   private boolean hasHeardEnough() {
-    return (forced && hasHeardTheLiving())
-        || (voterSets().stream().allMatch(this::hasHeardEnoughOf)
-            && (!isAmongFewVoters() || hasHeardAllMembers()));
+    return (forced && hasHeardTheLiving()) || hasHeardEnoughWithoutForce();
   }
 
-  /** A node that has answered since the force is not among those that the operator gave up. */
-  private boolean isGivenUp(int node) {
-    long answered = answeredAtTicks.getOrDefault(node, 0L);
-    return forced && answered <= forcedAtTicks && ticks - answered > FORCE_PATIENCE_TICKS;
+  private boolean hasHeardEnoughWithoutForce() {
+    return voterSets().stream().allMatch(this::hasHeardEnoughOf)
+        && (!isAmongFewVoters() || hasHeardAllMembers());
   }
 
-  /** A force may come before their first answers do. */
+  /** A force may come before their first answers do, or before a learner says what it knows. */
   private boolean hasHeardTheLiving() {
-    return ticks - forcedAtTicks > FORCE_PATIENCE_TICKS
-        || view.stream()
-            .allMatch(
-                it -> peers().allMatch(node -> it.isSilent(node) || answers.containsKey(node)));
+    return awaited().allMatch(node -> lost.contains(node) || witnesses.contains(node))
+        && otherMembers().allMatch(node -> lost.contains(node) || hasReported(node));
+  }
+
+  private Stream<Integer> awaited() {
+    return forced || isAmongFewVoters()
+        ? Stream.concat(peers(), otherMembers()).distinct()
+        : peers();
+  }
+
+  private boolean hasReported(int node) {
+    return view.filter(it -> !it.order(node).equals(Report.Order.NONE)).isPresent();
   }
 
   /** One of one or two voters can make a majority with a new voter, which may be any member. */
@@ -310,9 +351,7 @@ final class Rejoin {
 
   private boolean hasHeardAllMembers() {
     return view.isPresent()
-        && otherMembers()
-            .allMatch(
-                it -> witnesses.contains(it) && !view.get().order(it).equals(Report.Order.NONE));
+        && otherMembers().allMatch(it -> witnesses.contains(it) && hasReported(it));
   }
 
   private Stream<Integer> otherMembers() {

@@ -62,6 +62,13 @@ public sealed interface OrderMessage extends Message {
   @Tag(67)
   record Vote(int term, long ballot, boolean synced) implements InTerm {}
 
+  /**
+   * A synced {@link Vote} of a node that joined by force. A store that has lost a node cannot
+   * confirm an upgrade, so this goes to any candidate that knows format 0.5.
+   */
+  @Tag(69)
+  record DoubtfulVote(int term, long ballot) implements InTerm {}
+
   /** Raft's TimeoutNow. */
   @Tag(68)
   record TakeOver(int term) implements InTerm {}

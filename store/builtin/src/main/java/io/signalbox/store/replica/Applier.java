@@ -16,6 +16,7 @@ import io.signalbox.store.protocol.StoreTuning;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -212,10 +213,10 @@ final class Applier {
     lookahead.restart(handedOn());
   }
 
-  /** Lets it pass over the sections that it is now waiting for, if no peer has them. */
-  void force() {
+  /** Lets it pass over the sections that it is now waiting for, if only lost peers have them. */
+  void force(Set<Integer> lost) {
     forced = true;
-    witnesses.onForce();
+    witnesses.onForce(lost);
   }
 
   void tick(GossipView view) {

@@ -1,44 +1,35 @@
 package io.signalbox.store.replica;
 
 import io.signalbox.store.protocol.GossipView;
-import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.Report;
-import java.time.Duration;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 
-/**
- * When each member was last heard. An operator who forces a node gives up what only the dead have,
- * and a peer that is paused, cut off or restarting must not be taken for one of those.
- */
+/** The members that must deny a section before a forced replica may do without it. */
 final class Witnesses {
-  /** A peer that was heard so lately is not dead, even if it is quiet just as the force comes. */
-  private static final long RECENT_TICKS = Duration.ofSeconds(10).dividedBy(NodeContext.TICK);
+  /** Those that the last force gave up, and that have not been heard since. */
+  private final Set<Integer> lost = new TreeSet<>();
 
-  private final Map<Integer, Long> heardTicks = new TreeMap<>();
-  private long ticks;
-  private long forcedTicks;
+  private Set<Integer> heard = Set.of();
 
   void tick(GossipView view) {
-    ticks++;
-    heardTicks.keySet().retainAll(view.layout().ids());
-    view.reports().keySet().forEach(node -> heardTicks.put(node, ticks));
+    heard = view.reports().keySet();
+    lost.removeAll(heard);
   }
 
-  /** Each force renews the set, so that one which has died since the last can be given up too. */
-  void onForce() {
-    forcedTicks = ticks;
+  void onForce(Set<Integer> givenUp) {
+    lost.clear();
+    lost.addAll(givenUp);
   }
 
-  /** Whether each that was alive at the force, or has been since, now says what it has. */
+  /** Whether each of the others now says what it has. */
   boolean areAllPresent(GossipView view) {
-    long since = Math.min(forcedTicks, ticks - RECENT_TICKS);
-    return heardTicks.entrySet().stream()
-        .noneMatch(it -> it.getValue() >= since && view.data(it.getKey()).equals(Report.Data.NONE));
+    return view.layout().ids().stream()
+        .allMatch(node -> lost.contains(node) || !view.data(node).equals(Report.Data.NONE));
   }
 
   /** Whether the node is heard in this view, and was not in the one before. Ask before the tick. */
   boolean hasReturned(int node, GossipView view) {
-    return !view.isSilent(node) && heardTicks.getOrDefault(node, -1L) < ticks;
+    return !view.isSilent(node) && !heard.contains(node);
   }
 }

@@ -126,26 +126,35 @@ class RejoinTest {
     ScriptedVoter voter = restarted(3);
     voter.answerSurvey(1, 1, true, FIRST);
     voter.answerSurvey(2, 1, false, START);
-    voter.forceRejoin();
+    voter.forceRejoin(1);
     for (int second = 0; second < 5; second++) {
       voter.letPass(1000);
       int term = voter.sentTo(2, OrderMessage.Survey.class).getLast().term();
       voter.answerSurvey(2, Math.max(1, term), false, START);
     }
 
-    assertThat(voter.poll()).contains(START);
+    int term = voter.sentTo(2, OrderMessage.Survey.class).getLast().term();
+    assertThat(voter.preVote(2, term + 1, START)).isPresent();
+    assertThat(voter.poll()).as("before a leader has noted the loss").isEmpty();
+
+    Position noted = new Position(term + 1, 1);
+    voter.append(2, term + 1, START, noted);
+    voter.receive(2, new OrderMessage.Synced(term + 1, 1));
+    voter.letPass(50);
+    assertThat(voter.poll()).contains(noted);
   }
 
   @Test
   void aForceKeepsTheLogOfAPeerThatFallsSilentOnlyAfterIt() {
     ScriptedVoter voter = restarted(3);
     voter.answerSurvey(1, 1, true, FIRST);
-    voter.forceRejoin();
+    voter.forceRejoin(2);
     voter.letPass(100);
     voter.answerSurvey(1, 1, true, FIRST);
     voter.letPass(10_000);
 
     assertThat(voter.poll()).isEmpty();
+    assertThat(voter.preVote(2, Integer.MAX_VALUE, START)).isEmpty();
   }
 
   @Test

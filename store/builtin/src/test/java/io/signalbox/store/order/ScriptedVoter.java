@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -126,8 +127,8 @@ final class ScriptedVoter {
     letPass(STEP_MILLIS);
   }
 
-  void forceRejoin() {
-    node.forceRejoin();
+  void forceRejoin(Integer... lost) {
+    node.forceRejoin(Set.of(lost));
     letPass(STEP_MILLIS);
   }
 
