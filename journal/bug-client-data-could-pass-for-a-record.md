@@ -1,6 +1,6 @@
 # A client's data could pass for a record of the log
 
-2027-01-05 · current
+2027-01-05 · current, and [extended to the order log](bug-client-data-passed-for-an-order-record.md)
 
 **How it showed.** By reading, and then in a test that puts forged records where a recycled file would still hold a client's bytes. Recovery took them for its own.
 A forged record could also "prove" that a torn end was damage, which keeps a lone node from starting. The client has to guess the segment's number and the offset, but one value holds thousands of guesses.

@@ -1,6 +1,6 @@
 # `force-rejoin` did not end some waits
 
-2027-01-05 · current
+2027-01-05 · current, but [one rule](bug-force-rejoin-gave-up-a-paused-node.md) now says who is given up
 
 **How it showed.** With one machine gone and a second disk empty, that node waited for the cluster's identity whatever was forced. So did an only voter whose learner was gone.
 And two restarted voters went on catching up with a third that had answered them and then died.

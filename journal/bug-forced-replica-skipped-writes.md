@@ -1,6 +1,6 @@
 # A forced replica skipped writes that a paused peer had
 
-2027-01-05 · current
+2027-01-05 · current, but [one rule](bug-force-rejoin-gave-up-a-paused-node.md) now says who is given up
 
 **How it showed.** After `force-rejoin` with sound disks, the survivor paused for 2 s while the forced node caught up. That node passed over acknowledged writes, and served without them.
 

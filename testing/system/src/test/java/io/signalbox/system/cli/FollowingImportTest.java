@@ -259,6 +259,17 @@ class FollowingImportTest {
     assertThat(Trees.answers(cluster)).isFalse();
   }
 
+  @Test
+  void aLogThatZooKeeperNoLongerWritesIsRefused() throws Exception {
+    Path data = ensemble.dataDirectory(ensemble.awaitLeader());
+    Path abandoned = directory.resolve("abandoned");
+    copy(data, abandoned);
+
+    follow(data, "--log-dir", abandoned);
+
+    checkIsRefused("does not keep its log in");
+  }
+
   private void follow(int member) {
     follow(ensemble.dataDirectory(member));
   }
