@@ -207,7 +207,8 @@ public final class Server {
             alarm,
             List.copyOf(server.admissions),
             Stream.concat(owning.stream(), Stream.of(bulk)).map(LoopContext::loop).toList());
-    tailed.forEach(TailReader::start);
+    LossSettlement settlement = new LossSettlement(keeping, wallClock);
+    tailed.forEach(tail -> tail.start(settlement::onLoss));
     timekeeping.loop.execute(() -> FormatCheck.run(keeping, timekeeper::tick));
     loadMonitor.start();
     return server;

@@ -79,6 +79,7 @@ class DamagedDiskTest {
   @Test
   void anOperatorWhoDeletesTheFileLetsItGoOnForGood() {
     Story story = idleAfterWriting(1, 100);
+    story.endClient();
     story.cluster.process(0).kill();
     Loss.HALF_A_FILE.happenTo(story.cluster.disks[0]);
     story.cluster.disks[0].delete("committed");

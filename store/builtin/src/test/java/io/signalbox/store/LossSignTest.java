@@ -21,9 +21,7 @@ class LossSignTest {
   @ValueSource(booleans = {false, true})
   void theFirstVersionAfterAForceShowsWhatWasKept(boolean survivorRestarts) {
     long kept = loseTwoDisksBesideALaggard(survivorRestarts);
-    cluster.network.cut("client-1", SimulatedCluster.host(0));
-    cluster.network.cut("client-1", SimulatedCluster.host(1));
-    cluster.network.cut("client-1", SimulatedCluster.host(2));
+    story.endClient();
     story.client = cluster.connect();
 
     story.storeOperator().forceRejoin(_ -> {});

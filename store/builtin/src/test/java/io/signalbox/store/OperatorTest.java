@@ -139,6 +139,7 @@ class OperatorTest {
     story.cluster.start(forgetful);
     story.cluster.start(laggard);
     story.letPass(1000);
+    story.endClient();
     story.awaitTheirLoss();
     story.forceRejoin();
     story.letPass(3000);
@@ -441,6 +442,7 @@ class OperatorTest {
     cluster.start(2);
     story.letPass(3000);
     cluster.losePower(added);
+    story.endClient();
     story.awaitTheirLoss();
     story.forceRejoin();
     story.letPass(3000);

@@ -10,6 +10,7 @@ import io.signalbox.contract.Query;
 import io.signalbox.contract.ReadResult;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.store.disk.BlockFile;
@@ -119,6 +120,11 @@ final class Story {
   /** Until a force would give up the nodes that are silent now. */
   void awaitTheirLoss() {
     letPass((int) Force.SILENCE.plusSeconds(1).toMillis());
+  }
+
+  /** One that has seen writes which are about to be lost would end by itself, and the test too. */
+  void endClient() {
+    ((Simulation.SimulatedLoop) client.loop()).process().kill();
   }
 
   void remove(int node) {

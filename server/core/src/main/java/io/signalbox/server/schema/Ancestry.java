@@ -148,8 +148,13 @@ public record Ancestry(
         : new Ancestry(tree, branch, first(zxid, time).year, namesSkipped, forks, nameOffsets);
   }
 
-  /** A store's present branch, unless it has never been copied. It may miss. */
+  /**
+   * A store's present branch, unless it has never been copied. It may miss.
+   *
+   * @throws Losses.Unsettled if it has left one, and has yet to begin the next
+   */
   public static Optional<Ancestry> in(ReadView view) {
+    Losses.requireSettled(view);
     return view.get(stored());
   }
 

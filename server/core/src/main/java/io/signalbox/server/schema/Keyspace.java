@@ -157,6 +157,7 @@ final class Keyspace {
   static final char FORMAT = 'v';
   static final char NAME_OFFSETS = 'w';
   static final char SESSIONS_ENDED = 'x';
+  // The store has 'y': see Losses.
 
   static final char READING = 'a';
   static final char VERSIONS_SEEN = 'b';

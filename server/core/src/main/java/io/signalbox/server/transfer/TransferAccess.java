@@ -1,9 +1,12 @@
 package io.signalbox.server.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.FormatMismatch;
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.schema.Losses;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
@@ -189,7 +192,12 @@ final class TransferAccess {
     private <T> void read(
         ReadView view, Function<ReadView, T> look, Consumer<T> done, Runnable failed) {
       long misses = view.misses();
-      T seen = look.apply(view);
+      T seen;
+      try {
+        seen = look.apply(view);
+      } catch (Losses.Unsettled notYet) {
+        throw new TransferFailure(requireNonNull(notYet.getMessage()));
+      }
       if (view.misses() == misses) {
         noteAnswer();
         done.accept(seen);

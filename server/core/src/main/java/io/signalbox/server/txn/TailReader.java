@@ -11,6 +11,7 @@ import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.Failover;
+import io.signalbox.server.schema.Losses;
 import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.schema.PersistentWatchRegistry;
 import io.signalbox.server.schema.RuleTable;
@@ -115,6 +116,7 @@ public final class TailReader implements Tail.Listener {
   private final Backlog revocations = new Backlog(ChangeFeeds.log(ChangeFeeds.REVOCATIONS));
   private final List<Backlog> tailed = new ArrayList<>(List.of(registrations));
   private @Nullable Tail tail;
+  private Runnable onLoss = () -> {};
   private List<Row> checkedMarkers = List.of();
   private volatile Markers markers;
   private long watermark;
@@ -159,8 +161,13 @@ public final class TailReader implements Tail.Listener {
     views.add(view);
   }
 
-  /** Any thread may call this, once. */
-  public void start() {
+  /**
+   * Any thread may call this, once.
+   *
+   * @param onLoss told of unsettled {@link Losses}, which no watermark passes
+   */
+  public void start(Runnable onLoss) {
+    this.onLoss = onLoss;
     loop.execute(this::keepUp);
   }
 
@@ -240,6 +247,14 @@ public final class TailReader implements Tail.Listener {
   public void onWatermark(long version) {
     Invariant.check(version >= watermark, "a watermark never falls");
     if (registrations.hasNewMarkers) {
+      if (!Losses.unsettled(registrations.markers).isEmpty()) {
+        onLoss.run();
+        return;
+      }
+      if (hasUpdated && Losses.outlived(checkedMarkers, watermark, registrations.markers)) {
+        // Its sessions have ended with no fence, which is as if the fences had been missed.
+        tailed.forEach(log -> log.droppedThrough = Math.max(log.droppedThrough, version));
+      }
       // No decision or reply gets ahead of the watermark, so none rests on an unknown format.
       markers = decode(registrations.markers);
       StoredFormat.requireSameTree(checkedMarkers, registrations.markers);
