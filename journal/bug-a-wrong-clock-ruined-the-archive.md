@@ -22,7 +22,7 @@ A model, testing the operator's tools, ran the archiver for 3 s with a clock tha
 |---|---|
 | With its newest file torn, no moment could be read. | That file has the archive's end. Now only what lies in it is refused. |
 | On a full disk, a lower `--keep` deleted nothing. | Old files went only after a new base. They now go at the start too, and before the manifest is written. |
-| `history` exited with 0 though its output could not be written. | It now checks. |
+| `history` exited with 0 though its output could not be written. | Every command that only answers now checks (`LostOutputTest`). |
 | A filled store had other ctimes and mtimes than clients had seen, and its base's bans. This was known. | In the format of 0.5 a change whose time was moved keeps its own too, for 9 bytes, and an order is a change in the stream. |
 
 **Test.** `ArchivedMomentsTest`.

@@ -39,6 +39,7 @@ import io.signalbox.server.transfer.TransferFailure;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -94,6 +95,10 @@ public final class Signalbox {
   /** The launcher names here the class of a command whose jars no node has on its classpath. */
   private static final String TOOL_PROPERTY = "signalbox.tool";
 
+  /** The commands whose output is all that they do. Any other has succeeded without it too. */
+  private static final Set<String> QUESTIONS =
+      Set.of("config", "du", "history", "inspect", "list", "top");
+
   static {
     NameCache.keepBriefly();
   }
@@ -128,12 +133,22 @@ public final class Signalbox {
   }
 
   private static void execute(CommandLine command, String[] arguments) {
-    System.exit(
+    int status =
         command
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setParameterExceptionHandler((misuse, _) -> reportMisuse(misuse))
             .setExecutionExceptionHandler((failure, _, _) -> reportFailure(failure))
-            .execute(arguments));
+            .execute(arguments);
+    if (status == 0 && printsAnswer(command) && System.out.checkError()) {
+      System.err.println("signalbox: the answer is not whole, since it could not be written");
+      status = CommandLine.ExitCode.SOFTWARE;
+    }
+    System.exit(status);
+  }
+
+  private static boolean printsAnswer(CommandLine parsed) {
+    return parsed.getParseResult().asCommandLineList().stream()
+        .anyMatch(it -> QUESTIONS.contains(it.getCommandName()));
   }
 
   private static int reportMisuse(ParameterException misuse) {

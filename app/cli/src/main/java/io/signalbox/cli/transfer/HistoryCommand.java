@@ -117,9 +117,6 @@ public final class HistoryCommand implements Callable<Integer> {
     } finally {
       out.flush();
     }
-    if (out.checkError()) {
-      throw new CommandFailure("the list is not whole, since its output could not be written");
-    }
     System.err.printf("signalbox: %,d change%s; %s%n", listed, listed == 1 ? "" : "s", span);
     boolean endsEarly =
         open.now().isAfter(archive.end()) && (to == null || last.isAfter(archive.end()));
