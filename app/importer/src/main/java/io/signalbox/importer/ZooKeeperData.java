@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.data.ACL;
@@ -33,7 +34,13 @@ final class ZooKeeperData implements Closeable {
   /** The owner of a TTL node has these top bits, and its time to live in the others. */
   private static final long TTL_MARK = 0xff00_0000_0000_0000L;
 
+  /** The same in ZooKeeper 3.5.3. */
+  private static final long OLD_TTL_MARK = Long.MIN_VALUE;
+
   private static final int TTL_BITS = 40;
+
+  /** Base64 of more than SHA-1's 20 bytes, as ZooKeeper's {@code digestAlg} can make it. */
+  private static final Pattern LONG_DIGEST = Pattern.compile("[^:]*:[A-Za-z0-9+/=]{40,}");
 
   /** Stands for the timeout of a session that has ended, but still owns nodes. */
   private static final int ENDED = -1;
@@ -165,6 +172,11 @@ final class ZooKeeperData implements Closeable {
   private Item toItem(String path, DataNode node) {
     StatPersisted stat = node.stat;
     Lifespan lifespan = lifespan(stat.getEphemeralOwner());
+    if (stat.getEphemeralOwner() != 0 && !lifespan.isLimited() && !node.getChildren().isEmpty()) {
+      throw new CommandFailure(
+          "%s would go with the session 0x%x, but it has children: delete or move those in ZooKeeper"
+              .formatted(path, stat.getEphemeralOwner()));
+    }
     newestNodeZxid = Math.max(newestNodeZxid, Math.max(stat.getMzxid(), stat.getPzxid()));
     return new Item.Node(
         path,
@@ -184,14 +196,14 @@ final class ZooKeeperData implements Closeable {
         node.getChildren().size());
   }
 
-  /** A session of the server whose id is 255 may look like a time to live. */
+  /** A session of the server whose id is 255 or 128 may look like a time to live. */
   private Lifespan lifespan(long owner) {
     if (owner == EphemeralType.CONTAINER_EPHEMERAL_OWNER) {
       return Lifespan.CONTAINER;
     }
-    long ttlMillis = owner ^ TTL_MARK;
-    return ttlMillis >>> TTL_BITS == 0 && !timeoutsMillis.containsKey(owner)
-        ? Lifespan.ofTtl(ttlMillis).orElse(Lifespan.UNLIMITED)
+    long mark = owner >>> TTL_BITS << TTL_BITS;
+    return (mark == TTL_MARK || mark == OLD_TTL_MARK) && !timeoutsMillis.containsKey(owner)
+        ? Lifespan.ofTtl(owner ^ mark).orElse(Lifespan.UNLIMITED)
         : Lifespan.UNLIMITED;
   }
 
@@ -221,6 +233,8 @@ final class ZooKeeperData implements Closeable {
         warnings.add(
             "some ACLs have ids of the scheme '%s' that no client can have here"
                 .formatted(id.getScheme()));
+      } else if (id.getScheme().equals("digest") && LONG_DIGEST.matcher(id.getId()).matches()) {
+        warnings.add("some ACLs have digests that are not of SHA-1, which no client can have here");
       }
     }
     return converted;
