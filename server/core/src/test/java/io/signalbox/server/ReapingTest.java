@@ -88,6 +88,31 @@ class ReapingTest {
   }
 
   @Test
+  void aContainerWhoseLastChildRanOutHasItsGrace() {
+    client.must(container("/c"), withTtl("/c/lease", ofSeconds(1)), exists("/c/lease", true));
+    rig.await(() -> !client.events().isEmpty());
+
+    checkItsGraceBeginsNow("/c");
+  }
+
+  @Test
+  void aChainDoesNotCutShortTheGraceOfAClientsDelete() {
+    client.must(container("/c"), create("/c/plain", PERSISTENT), container("/c/inner"));
+    client.must(create("/c/inner/a", PERSISTENT), delete("/c/inner/a"));
+    rig.runFor(ofMillis(2900));
+    client.must(delete("/c/plain"));
+
+    checkItsGraceBeginsNow("/c");
+  }
+
+  private void checkItsGraceBeginsNow(String container) {
+    rig.runFor(ofMillis(2900));
+    assertThat(isThere(container)).isTrue();
+    rig.runFor(ofSeconds(3));
+    assertThat(isThere(container)).isFalse();
+  }
+
+  @Test
   void twoLastChildrenThatGoAtOnceDoNotHideEachOther() {
     Client other = rig.connect(1);
     client.must(container("/c"), create("/c/a", PERSISTENT), create("/c/b", PERSISTENT));

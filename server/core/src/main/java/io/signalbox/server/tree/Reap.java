@@ -6,6 +6,7 @@ import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.Paths;
+import io.signalbox.server.schema.ReapCandidates;
 import io.signalbox.server.schema.ReapCandidates.Candidate;
 import java.util.Optional;
 
@@ -37,13 +38,18 @@ public record Reap(String path) {
   /** Deletes a {@linkplain #candidate candidate}. */
   public void apply(TreeTransaction txn) {
     txn.nextSlot();
-    txn.node(path, Aspect.EVERYTHING);
+    boolean hasHadGrace = !txn.node(path, Aspect.EVERYTHING).identity().lifespan().hasTtl();
     txn.putChild(Paths.parent(path), path, Node.NONE);
     Node parent = txn.stored(Paths.parent(path));
-    if (parent.exists() && parent.identity().lifespan().isLimited()) {
-      // A chain of containers has had its grace once, and does not get it again at each level.
+    if (hasHadGrace && parent.exists() && parent.identity().lifespan().isLimited()) {
+      // A chain of containers has had its grace once, and does not get it again at each level. But
+      // one that another child has begun is not cut short.
       Candidate atOnce = Candidate.drafted(Paths.parent(path), Lifespan.UNLIMITED);
-      txn.tables().candidates().add(atOnce, txn.builder());
+      ReapCandidates candidates = txn.tables().candidates();
+      if (txn.view().get(candidates.inPlaceOf(atOnce)).stream()
+          .noneMatch(waiting -> waiting.delay().equals(Lifespan.CONTAINER))) {
+        candidates.add(atOnce, txn.builder());
+      }
     }
   }
 }

@@ -1,0 +1,17 @@
+# A container went without its grace
+
+2027-01-09 · current
+
+**Found by** two models, one checking a record of 0.4 under faults and one testing its request path.
+
+**How it showed.** With `container.grace=60s`, a container went about a second after its last child if that was a TTL node. So did one whose plain child a client had just deleted, when a container beside that was reaped.
+
+**Cause.** So that [a chain of containers](containers-and-ttl.md) has its grace only once, the reaper makes a parent due at once. It did so after any child, and its candidate replaced one whose grace was still running.
+
+**Fix.** Only a reaped container hurries its parent, and only if no grace is running there. The parent then gets a whole grace.
+
+**Not chosen.** To conflict on the parent's candidate. Every delete under a busy lock directory would then abort the reaper. So a client's delete that commits between the reaper's read and its commit can still lose its grace, as the guide allows for each level of a chain.
+
+**Cost.** One more read for the reaper, where a container's parent is one too.
+
+**Tests.** `ReapingTest.aContainerWhoseLastChildRanOutHasItsGrace` and `aChainDoesNotCutShortTheGraceOfAClientsDelete`.
