@@ -66,6 +66,33 @@ class QuotaTest {
   }
 
   @Test
+  void aNewQuotaCountsWhatWasSentAheadOfIt() {
+    client.must(Client.times(50, i -> create("/q/" + i, PERSISTENT)));
+    for (int i = 0; i < 50; i++) {
+      client.send(delete("/q/" + i));
+    }
+    client.send(create("/q/new", new byte[3], PERSISTENT));
+    setQuota("countHardLimit=3");
+
+    assertThat(usage()).isEqualTo("count=2,bytes=3");
+    assertThat(client.outcomes(create("/q/a", PERSISTENT), create("/q/b", PERSISTENT)))
+        .containsExactly(OK, QUOTA_EXCEEDED);
+  }
+
+  @Test
+  void aQuotaThatAMultiMakesAnewCountsItsOtherStepsOnce() {
+    setQuota(ROOMY);
+    client.must(
+        multi(
+            create("/q/a", PERSISTENT),
+            delete(LIMITS),
+            create(LIMITS, ROOMY.getBytes(UTF_8), PERSISTENT),
+            create("/q/b", PERSISTENT)));
+
+    assertThat(usage()).isEqualTo("count=3,bytes=0");
+  }
+
+  @Test
   void theStepsOfAMultiCountTogetherAndOneThatFailsCountsForNothing() {
     setQuota("byteHardLimit=10");
     client.call(multi(create("/q/a", new byte[6], PERSISTENT), set("/q", "12345")));

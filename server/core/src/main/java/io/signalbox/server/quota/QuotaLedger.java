@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,8 +135,15 @@ public final class QuotaLedger {
   /**
    * If a node that has just been written sets a new quota, starts its counters at what is there. A
    * large subtree is counted only in part, and the rest is left to the recount. It may miss.
+   *
+   * @param changeUnder what this transaction does to a subtree, which the read view lacks
    */
-  public void startIfNew(String path, Node before, Node after, TransactionBuilder into) {
+  public void startIfNew(
+      String path,
+      Node before,
+      Node after,
+      Function<String, Usage> changeUnder,
+      TransactionBuilder into) {
     if (after.exists()
         && !before.isSameNodeAs(after)
         && Quotas.limitedBy(path).orElse(null) instanceof String limited) {
@@ -143,7 +151,9 @@ public final class QuotaLedger {
       while (!count.isDone() && countingSteps < MAX_COUNTING_STEPS && count.step(view)) {
         countingSteps++;
       }
-      table.add(limited, count.total(), 0, into);
+      // If it replaces another, the changes that were noted are added to it in any case.
+      Usage unnoted = changeUnder.apply(limited).minus(changes.getOrDefault(limited, Usage.ZERO));
+      table.add(limited, count.total().plus(unnoted), 0, into);
     }
   }
 

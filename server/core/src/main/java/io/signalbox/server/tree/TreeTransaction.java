@@ -18,10 +18,12 @@ import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.PersistentWatchRegistry;
+import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.SharedReceipt;
 import io.signalbox.server.schema.Site;
 import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.schema.Usage;
 import io.signalbox.server.schema.Versionstamps;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
@@ -330,7 +332,9 @@ public final class TreeTransaction extends Tree {
       if (entry.node != entry.stored) {
         resizedBytes += Math.abs(Nodes.growthBytes(path, entry.stored, entry.node));
       }
-      quotas.startIfNew(path, entry.stored, entry.node, builder);
+      if (path.startsWith(Quotas.TREE)) {
+        quotas.startIfNew(path, entry.stored, entry.node, this::changeUnder, builder);
+      }
       if (!entry.keepsAcl() && entry.stored.children().deleted() > 0) {
         fanOut.takeOut(entry.stored.identity().acl());
       }
@@ -452,6 +456,16 @@ public final class TreeTransaction extends Tree {
     }
     entries.add(entry);
     return entry;
+  }
+
+  private Usage changeUnder(String path) {
+    Usage sum = Usage.ZERO;
+    for (Entry entry = entries.first(); entry != null; entry = entry.next()) {
+      if (Paths.isAtOrUnder(entry.path(), path)) {
+        sum = sum.plus(Usage.of(entry.node)).minus(Usage.of(entry.stored));
+      }
+    }
+    return sum;
   }
 
   private void put(Entry entry, Node node) {
