@@ -10,7 +10,7 @@
 
 **Fix.** Only a reaped container hurries its parent, and only if no grace is running there. The parent then gets a whole grace.
 
-**Not chosen.** To conflict on the parent's candidate. Every delete under a busy lock directory would then abort the reaper. So a client's delete that commits between the reaper's read and its commit can still lose its grace, as the guide allows for each level of a chain.
+**Not chosen.** To conflict on the parent's candidate. Every delete under a busy lock directory would then abort the reaper. So a client's delete that commits between the reaper's read and its commit can still lose its grace.
 
 **Cost.** One more read for the reaper, where a container's parent is one too.
 

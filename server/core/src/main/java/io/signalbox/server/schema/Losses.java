@@ -4,8 +4,9 @@ import io.signalbox.contract.Loss;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Row;
 import io.signalbox.runtime.FormatMismatch;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 /**
  * The store's signs of a {@link Loss}, which are among the markers of the {@link
@@ -34,7 +35,7 @@ public final class Losses {
 
   /** The one that kept least comes first. */
   public static List<Loss> unsettled(List<Row> markers) {
-    return in(markers.stream().filter(marker -> marker.value().length == 0));
+    return in(markers, marker -> marker.value().length == 0);
   }
 
   /** It fails if another has settled them first. The signs stay, for servers that were away. */
@@ -49,14 +50,25 @@ public final class Losses {
    * @throws FormatMismatch if what it knew at the first, through this version, may be lost
    */
   public static boolean outlived(List<Row> earlier, long version, List<Row> later) {
-    List<Loss> losses = in(later.stream().filter(marker -> !earlier.contains(marker)));
-    if (losses.stream().anyMatch(loss -> loss.keptVersion() < version)) {
+    List<Loss> losses = in(later, marker -> !earlier.contains(marker));
+    if (!losses.isEmpty() && losses.getFirst().keptVersion() < version) {
       throw new FormatMismatch(Loss.OUTLIVED);
     }
     return !losses.isEmpty();
   }
 
-  private static List<Loss> in(Stream<Row> markers) {
-    return markers.flatMap(marker -> Loss.namedBy(marker.key()).stream()).toList();
+  /**
+   * A tail may bring the markers with every watermark, so this makes no garbage if it finds none.
+   */
+  private static List<Loss> in(List<Row> markers, Predicate<Row> isWanted) {
+    List<Loss> losses = List.of();
+    for (int i = 0; i < markers.size(); i++) {
+      Row marker = markers.get(i);
+      if (Loss.namedBy(marker.key()).orElse(null) instanceof Loss loss && isWanted.test(marker)) {
+        losses = losses.isEmpty() ? new ArrayList<>() : losses;
+        losses.add(loss);
+      }
+    }
+    return losses;
   }
 }
