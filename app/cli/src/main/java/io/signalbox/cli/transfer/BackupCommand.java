@@ -113,6 +113,8 @@ public final class BackupCommand implements Runnable {
             BackupNote.ancestryOf(store, Instant.now()),
             target.longestTimeoutMillis(),
             Optional.of(source));
+    new Recovery()
+        .noteBranch(note.ancestry(), zxid, file.toAbsolutePath().resolveSibling("."), begun);
     if (!sawServers && move == 0) {
       report.say("No server ran. If none is started again, restore this with --planned-move");
     }

@@ -121,11 +121,23 @@ public record LastRestore(Instant date, long backupZxid, long aboveZxid, long na
     leaveIn(Places.of(ancestry, account));
   }
 
+  /** The note of a store's present branch, as of a later zxid. */
+  static LastRestore of(Ancestry branch, long zxid, Instant now) {
+    return new LastRestore(now, zxid, branch.branch(), branch.namesSkipped());
+  }
+
+  /** It passes over a place that has a note of its branch. */
   void leaveIn(Places places) {
-    places.machine.leave(this);
+    if (places.machine.read().stream().noneMatch(this::isOfTheSameBranch)) {
+      places.machine.leave(this);
+    }
     for (Path file : places.files) {
+      List<Entry> earlier = read(file);
+      if (earlier.stream().map(Entry::note).anyMatch(this::isOfTheSameBranch)) {
+        continue;
+      }
       Stream<Entry> entries =
-          Stream.concat(Stream.of(new Entry(this, places.tree)), read(file).stream());
+          Stream.concat(Stream.of(new Entry(this, places.tree)), earlier.stream());
       try {
         Files.createDirectories(file.resolveSibling("."));
         PrivateFiles.write(file, entries.limit(MAX_NOTES).map(Entry::text).collect(joining()));
@@ -135,6 +147,10 @@ public record LastRestore(Instant date, long backupZxid, long aboveZxid, long na
                 .formatted(file));
       }
     }
+  }
+
+  private boolean isOfTheSameBranch(LastRestore other) {
+    return aboveZxid == other.aboveZxid && namesSkipped == other.namesSkipped;
   }
 
   private static List<Entry> read(Path file) {

@@ -156,6 +156,16 @@ public final class Recovery {
         now);
   }
 
+  /**
+   * Tells the restores of a directory's older backups of a branch that began elsewhere, or by
+   * force-rejoin.
+   */
+  void noteBranch(Ancestry branch, long zxid, Path directory, Instant now) {
+    if (branch.branch() > 0) {
+      LastRestore.of(branch, zxid, now).leaveIn(notesOf(branch, directory));
+    }
+  }
+
   LastRestore.Places notesOf(Ancestry ancestry, Path directory) {
     String tree = LastRestore.treeOf(ancestry);
     return new LastRestore.Places(

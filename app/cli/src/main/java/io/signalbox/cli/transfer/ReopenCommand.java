@@ -2,6 +2,7 @@ package io.signalbox.cli.transfer;
 
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.store.ClusterOptions;
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.transfer.Branching;
 import io.signalbox.server.transfer.Move;
 import java.time.Instant;
@@ -42,6 +43,9 @@ public final class ReopenCommand implements Runnable {
         boolean zxidsWentBack = !cluster.configuration().usesFoundationDb();
         Branching.afterSetBack(
             target.blocking(), zxidsWentBack, target.longestTimeoutMillis(), Instant.now());
+        Ancestry branch = target.blocking().look(Ancestry::in).orElseThrow();
+        LastRestore.of(branch, branch.branch(), Instant.now())
+            .leaveFor(branch, LastRestore.accountsFolder());
       }
       report.say(
           Move.reopen(target.blocking()) || wasSetBack

@@ -195,6 +195,17 @@ class RecoveryTest {
   }
 
   @Test
+  void aBackupPassesOnWhatALossWithoutARestoreHasSkipped() {
+    BackupNote before = note(NOW, true);
+    Ancestry rejoined =
+        before.ancestry().forked(ZXID, Ancestry.Cause.LOSS, 1L << 50, 4_600_000, NOW);
+
+    new Recovery(directory, directory).noteBranch(rejoined, 1L << 51, directory, NOW);
+
+    assertThat(leap(before).counterMargin()).isEqualTo(5_600_000);
+  }
+
+  @Test
   void aNoteOfFourLinesCounts() throws IOException {
     Files.writeString(directory.resolve(LastRestore.FILE), NOW + "\n0x1\n0x2\n500000000\n");
 
