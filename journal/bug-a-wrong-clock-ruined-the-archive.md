@@ -12,7 +12,7 @@ A model, testing the operator's tools, ran the archiver for 3 s with a clock tha
 | Begin a new run when the clock goes back. | Two runs would share times, and the old files are gone by then. |
 | **Keep no time that two clocks have not shown.** | Chosen. The servers' ticks have theirs. |
 
-**Fix.** `ArchiveClock` takes the second highest of all those clocks, unless the archiver's is within 5 s of it. While no server runs, the end goes by the archiver's, but binds no later change. A command refuses times if the archive ends in the future, as one does that 0.4 has ruined.
+**Fix.** `ArchiveClock` takes the lower of the archiver's and the servers' highest, unless they are within 5 s. We first took the second highest of all, but a server that has restarted has two ticks. While no server runs, the end goes by the archiver's, but binds no later change. A command refuses times if the archive ends in the future, as one does that 0.4 has ruined.
 
 **Cost.** If every server's clock is behind, the archive's is too, where the archiver's used to correct it. The archiver warns of that, and such an error ends with its cause. A wrong clock that the archiver shares with a server still gets through.
 

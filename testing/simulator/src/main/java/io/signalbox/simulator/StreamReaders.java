@@ -40,6 +40,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A standby and an archiver beside a run's clients. Both are killed again and again, and the
@@ -166,7 +167,8 @@ final class StreamReaders {
 
     @Override
     public void warn(String warning) {
-      if (!warning.contains("will try again") && !warning.contains("and are dropped")) {
+      // A base may fail, a first start may be killed, and a server's clock may jump.
+      if (Stream.of("will try again", "and are dropped", "clock is").noneMatch(warning::contains)) {
         fail.accept("a reader warned: " + warning);
       }
     }

@@ -5,12 +5,11 @@ import io.signalbox.server.schema.NodeChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 
 /**
  * Gives an archive's changes times that never go back, so that a time names one zxid. A time that
- * is too high would move every later change with it. So it keeps none that only one clock has shown
- * (journal/bug-a-wrong-clock-ruined-the-archive.md).
+ * is too high would move every later change with it. So it keeps none that either the archiver's
+ * clock or every server's has yet to reach (journal/bug-a-wrong-clock-ruined-the-archive.md).
  */
 final class ArchiveClock {
   /** Clocks that are no further apart agree. */
@@ -43,25 +42,20 @@ final class ArchiveClock {
 
   /** Takes the servers' clocks from a look that lay between two times of the archiver's. */
   void note(long asked, long answered, List<LastTick> ticks) {
-    long[] clocks =
-        LongStream.concat(
-                LongStream.of(asked), ticks.stream().flatMapToLong(it -> it.wallMillis().stream()))
-            .sorted()
-            .toArray();
-    long second = clocks[Math.max(0, clocks.length - 2)];
-    boolean agrees = Math.abs(asked - second) <= MAX_SKEW.toMillis();
+    long servers = ticks.stream().flatMapToLong(it -> it.wallMillis().stream()).max().orElse(asked);
+    boolean agrees = Math.abs(asked - servers) <= MAX_SKEW.toMillis();
     long tick = ticks.stream().mapToLong(LastTick::versionstamp).max().orElse(0);
     if (!agrees && !hasWarned && lastTick != 0 && tick != lastTick) {
       hasWarned = true;
       warn.accept(
           "this machine's clock is %,d s from the servers', so the archive's times may be too early: set them right"
-              .formatted(Math.abs(asked - second) / 1000));
+              .formatted(Math.abs(asked - servers) / 1000));
     }
     quietLooks = tick == lastTick ? Math.min(QUIET_LOOKS, quietLooks + 1) : 0;
     lastTick = tick;
     askedMillis = asked;
-    agreedMillis = agrees ? asked : second;
-    latestMillis = agrees ? answered : second;
+    agreedMillis = agrees ? asked : Math.min(asked, servers);
+    latestMillis = agrees ? answered : Math.min(answered, servers);
   }
 
   long agreedMillis() {

@@ -154,6 +154,9 @@ public final class SubtreeWalk<T extends SubtreeWalk.Part<T>> {
     if (hasMore) {
       push(new Rest<>(part, path, rows));
       return;
+    } else if (rows.size() == 1 && !Nodes.isBuiltIn(path)) {
+      // It was deleted between its first row and its data.
+      return;
     }
     Node node = nodes.decode(path, rows);
     if (node.exists()
