@@ -64,8 +64,16 @@ class ReapingTest {
       value = "Its commits come on top of the grace",
       withExceptions = AssertionError.class)
   void itDoesSoAsSoonOnSlowDisks() {
+    // At some moments it is just in time.
+    for (int waitMillis = 0; waitMillis < 10_000; waitMillis += 250) {
+      new ReapingTest().assertThatItGoesAsSoonOnSlowDisksAfter(waitMillis);
+    }
+  }
+
+  private void assertThatItGoesAsSoonOnSlowDisksAfter(int waitMillis) {
     client.must(container("/used"), create("/used/a", PERSISTENT), exists("/used", true));
     rig.store.setSyncTime(ofMillis(500));
+    rig.runFor(ofMillis(waitMillis));
     client.must(delete("/used/a"));
 
     rig.runFor(ofSeconds(5));
