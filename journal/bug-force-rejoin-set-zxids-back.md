@@ -19,6 +19,7 @@
 
 **Fix, in the store.** A node that joins only thanks to a force is *in doubt*, and its vote says so. A leader with such a vote begins its term with a `LossEntry`, which sets a key that names the last version kept. So does one that forfeits writes.
 The vote must say it because the winner may never have been forced: a node that was only cut off has the best log. Until an entry commits, a node in doubt answers no poll, vouches to no peer and proves no clean stop, so no read and no restart gets round the key.
+At first a transaction that had read just before the key could commit after it, and our own test got a lost sequential name that way. The leader now finds all those too old.
 
 **Fix, in the servers.** The key is among the markers that every server tails, and no watermark passes it. So nobody is answered until `LossSettlement` has moved the zxids to the tree's ceiling and begun a branch, as a restore does.
 That ends every session, raises sequential names, and holds new ephemerals back for the longest timeout. Commands that ask for the tree's branch refuse meanwhile.

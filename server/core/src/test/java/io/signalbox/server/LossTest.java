@@ -10,8 +10,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.signalbox.contract.Key;
 import io.signalbox.contract.Loss;
 import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Range;
 import io.signalbox.fakes.Simulation;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.transfer.BlockingStore;
@@ -93,7 +95,9 @@ class LossTest {
   private long lose(Duration time) {
     long kept = store.look(view -> view.version());
     rig.runFor(time);
-    Regions.write(store, List.of(new Mutation.Set(new Loss(kept).key(), new byte[0])));
+    // Every write depends on this group, so none that is under way commits.
+    var abortAll = new Mutation.ClearRange(Range.startingWith(new Key(new byte[] {'b', 0})));
+    Regions.write(store, List.of(abortAll, new Mutation.Set(new Loss(kept).key(), new byte[0])));
     return kept;
   }
 }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.contract.Loss;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Query;
 import io.signalbox.contract.ReadResult;
+import io.signalbox.contract.Transaction;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +58,19 @@ class LossSignTest {
     story.awaitCaughtUp();
 
     assertThat(losses()).first().matches(loss -> loss.keptVersion() < written);
+  }
+
+  @Test
+  void nothingThatWasDecidedBeforeTheSignCommitsAfterIt() {
+    loseTwoDisksBesideALaggard(true);
+    story.endClient();
+    story.client = cluster.connect();
+    story.storeOperator().forceRejoin(_ -> {});
+    long kept = losses().getFirst().keptVersion();
+
+    List<Mutation> clear = List.of(new Mutation.Clear(Story.key(0)));
+    assertThat(story.commit(new Transaction(kept, List.of(Story.key(1)), List.of(), clear, 1)))
+        .isEqualTo(Outcome.Aborted.TOO_OLD);
   }
 
   @Test

@@ -6,8 +6,8 @@ import java.util.Optional;
 /**
  * The one exception to a {@link Store}'s promises: an operator has made it go on without commits
  * that it may have acknowledged, and whose versionstamps it may give out again. Before anything
- * else, the store then sets this loss's {@link #key} to an empty value. The key is its user's from
- * then on.
+ * else, the store then sets this loss's {@link #key} to an empty value, and no transaction that
+ * read before that commits after it. The key is its user's from then on.
  *
  * @param keptVersion through which nothing is lost
  */
