@@ -72,6 +72,20 @@ class LateWatchListTest extends MovingWatcher {
     assertThat(watcher.events()).containsExactly(event);
   }
 
+  @Test
+  void aHiddenChangeThatItMissedDoesNotSpendAListedWatch() {
+    watcher.must(get("/a", true));
+    watcher.cut();
+    writer.must(setAcl("/a", ANN_ALL), set("/a", "hidden"));
+    moveWith(watcher.setWatches(List.of("/a"), NONE, NONE));
+    assertThat(watcher.events()).isEmpty();
+
+    writer.must(setAcl("/a"), set("/a", "open"));
+    watcher.must(exists("/", false));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
   /** The server drops their subscriptions meanwhile, in a step that must not wait for the list. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

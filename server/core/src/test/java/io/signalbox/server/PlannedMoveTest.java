@@ -41,6 +41,21 @@ class PlannedMoveTest extends MovingWatcher {
     assertThat(watcher.events()).hasSize(301).doesNotHaveDuplicates().endsWith("DATA_CHANGED /a");
   }
 
+  /** A recipe of kazoo must have noted the reply before its connection is suspended. */
+  @Test
+  void aDrainDoesNotHangUpRightBehindAReplyThatSetsAWatch() {
+    watcher.must(get("/a", true));
+
+    var _ = drain(1);
+    rig.runFor(ofMillis(150));
+    assertThat(watcher.isConnected()).isTrue();
+    watcher.send(set("/b", "v"));
+    rig.runFor(ofMillis(100));
+
+    assertThat(watcher.isConnected()).isFalse();
+    assertThat(writer.call(exists("/b", false)).stat().getVersion()).isZero();
+  }
+
   /** It asks five times a second, and the changes never stop. */
   @Test
   void aDrainEndsWithAReplyIfItCanAndSoRepeatsNothing() {

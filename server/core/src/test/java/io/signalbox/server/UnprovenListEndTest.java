@@ -140,6 +140,24 @@ class UnprovenListEndTest extends MovingWatcher {
   }
 
   @Test
+  void norDoesGoWhoseLastPieceIsFullIfItsThirdPingIsALittleLate() {
+    beginLike(Library.GO);
+    watcher.must(get("/b", true));
+    comeBackWithASpentWatch();
+    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
+    int read = watcher.send(get("/a", false));
+    rig.runFor(ofSeconds(9));
+    watcher.pinging = false;
+    rig.runFor(ofMillis(1300));
+    watcher.send(get("/a", false));
+    rig.runFor(ofMillis(100));
+    watcher.ping();
+    watcher.reply(read);
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
   void aWatchIsNoLongerPresumedOnceItsClientHasBeenIdle() {
     beginLike(Library.NODE);
     watcher.pinging = false;

@@ -477,7 +477,11 @@ final class Connection extends Inbox implements Link.Receiver {
       liveness.noteReplied();
     }
     // Events that wait for a silent client's lease are no reason to stay: its next server has them.
-    if (hasEnded || (retiring && callCount() == 0 && !hasHeldReply())) {
+    if (hasEnded
+        || (retiring
+            && callCount() == 0
+            && !hasHeldReply()
+            && (departure == null || departure.mayHangUp(session().watcher())))) {
       hangUp();
     }
     refill(heardNanos());

@@ -2,10 +2,11 @@ package io.signalbox.server.session;
 
 import io.signalbox.server.watch.Watcher;
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /**
- * Chooses the moment at which a connection that is sent on to another server stops taking calls.
- * Until then it is served as ever.
+ * Chooses the moment at which a connection that is sent on to another server stops taking calls,
+ * and the one at which it hangs up. Until the first it is served as ever.
  */
 final class Departure {
   /** How long it waits for a first step of SASL, which the client may never send. */
@@ -14,8 +15,15 @@ final class Departure {
   /** The same for a request, from a client that may only listen. */
   private static final Duration WAIT_FOR_REQUEST = Duration.ofMillis(500);
 
+  /**
+   * A recipe of kazoo that gets a reply and the end of its connection together may take its watch
+   * for set on the next one.
+   */
+  private static final Duration QUIET = Duration.ofMillis(200);
+
   private final Connection connection;
   private final long beganNanos;
+  private OptionalLong hangUpNanos = OptionalLong.empty();
 
   Departure(Connection connection) {
     this.connection = connection;
@@ -32,6 +40,19 @@ final class Departure {
   boolean isDue(Watcher watcher) {
     return connection.hasAskedToClose()
         || !(needsList(watcher) || needsLogin() || wantsReply(watcher));
+  }
+
+  /** Given that its last reply has been sent. */
+  boolean mayHangUp(Watcher watcher) {
+    if (hangUpNanos.isEmpty()) {
+      long quietNanos = watcher.hasSubscriptions() ? QUIET.toNanos() : 0;
+      hangUpNanos = OptionalLong.of(connection.sentNanos() + quietNanos);
+      long leftNanos = hangUpNanos.getAsLong() - connection.nowNanos();
+      if (leftNanos > 0) {
+        connection.registry.loop().schedule(Duration.ofNanos(leftNanos), connection::flush);
+      }
+    }
+    return connection.nowNanos() - hangUpNanos.getAsLong() >= 0;
   }
 
   /** The calls that it has taken cannot be answered without the list of watches behind them. */

@@ -360,8 +360,10 @@ final class ListEnd {
       askedNanos = OptionalLong.of(client.processedNanos());
     }
     long askingNanos = client.processedNanos() - askedNanos.orElse(client.processedNanos());
+    // The third ping of Go is due just then, and would spare it a repeat.
+    long graceNanos = client.idlePings() >= PINGS_WITHOUT_A_LIST ? timeoutNanos / 6 : 0;
     return pings > PINGS_WITHOUT_A_FURTHER_PIECE
-        || askingNanos > timeoutNanos
+        || askingNanos > timeoutNanos + graceNanos
         || (next != null && isHeldUp && isOldCWithoutAList(next));
   }
 

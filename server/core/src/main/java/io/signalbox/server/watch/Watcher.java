@@ -289,6 +289,10 @@ public final class Watcher {
     return garbage.beginToUnsubscribe();
   }
 
+  public boolean hasSubscriptions() {
+    return !watches.all().isEmpty();
+  }
+
   public boolean isSubscribedToAll(List<Watch> asked) {
     return watches.isSubscribedToAll(asked);
   }
