@@ -100,6 +100,7 @@ import java.nio.ByteBuffer;
  *       standby   a, b session    whom it follows, how far; a timeout      StandbyTable
  *                 c, d number, e  its standing; a half-applied             StandbyTable
  *                                 transaction; the primary's answers
+ *                 f, g path       its primary's ancestry; a parent's pace
  * b               a               the backup that is running               BackupChangeLog
  *       lease     a               vs of its last sign of life
  * B     stripe    a vs number     nodes and sessions that changed

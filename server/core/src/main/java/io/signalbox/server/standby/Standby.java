@@ -9,8 +9,6 @@ import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.ChangeStream.Cursor;
 import io.signalbox.server.schema.ChangeStream.Role;
 import io.signalbox.server.schema.Failover;
-import io.signalbox.server.schema.ImportLock;
-import io.signalbox.server.schema.RuleTable;
 import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.StandbyTable.Loss;
 import io.signalbox.server.schema.StandbyTable.Phase;
@@ -21,28 +19,20 @@ import io.signalbox.server.schema.StandbyTable.Trust;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.StreamPosition;
 import io.signalbox.server.schema.TentativeStop;
-import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BlockingStore;
-import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Occupancy;
 import io.signalbox.server.transfer.Progress;
 import io.signalbox.server.transfer.TransferFailure;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -402,67 +392,19 @@ public final class Standby {
     try (Base base = host.copyBase()) {
       StreamPosition position = StreamPosition.ofVersion(base.zxid());
       skipChanges(source, position, begunMillis);
-      Inventory inventory = new Inventory(base.zxid());
-      Set<Long> owners = new LinkedHashSet<>();
-      Map<Long, Integer> timeouts = new HashMap<>();
-      long lastChangeMillis = 0;
-      List<Item.Rules> rules = new ArrayList<>();
-      for (Item item : base) {
-        if (item instanceof Item.Session session) {
-          timeouts.put(session.id(), session.timeoutMillis());
-        } else {
-          inventory.add(Draft.LEAD.raise(item));
-        }
-        if (item instanceof Item.Node node) {
-          owners.add(node.owner());
-          lastChangeMillis = Math.max(lastChangeMillis, Math.min(begunMillis, node.mtime()));
-        } else if (item instanceof Item.Rules found) {
-          rules.add(found);
-        }
-      }
-      owners.remove(0L);
+      BaseLoad load = new BaseLoad(store, base);
       var state =
           new State(
-              Phase.LOADING,
+              Phase.FOLLOWING,
               source,
               position,
               begunMillis,
               primary.look(Failover::longestTimeoutMillis),
               Loss.NONE,
-              Standing.ofCopyAt(base.zxid(), lastChangeMillis));
-      long loader = newLoader();
-      store.transact(
-          Occupancy::of,
-          (now, into) -> {
-            if (now.importLock().loader() == old.loader()) {
-              now.emptyAndLock(loader, base.zxid(), store.tables(), into);
-              RuleTable.writeRules(rules.isEmpty() ? new byte[0] : rules.getFirst().bytes(), into);
-              StandbyTable.writeAncestry(source.ancestry(), into);
-              StandbyTable.write(state, into);
-            } else if (now.importLock().loader() != loader) {
-              throw Replica.takenOver();
-            }
-          });
-      store.fill(
-          loader,
-          inventory,
-          StreamSupport.stream(base.spliterator(), false)
-              .filter(item -> !(item instanceof Item.Session))
-              .map(Draft.LEAD::raise)
-              .iterator(),
-          host);
-      for (List<Long> some : Replica.portions(List.copyOf(owners))) {
-        writeAs(
-            loader,
-            into ->
-                some.forEach(
-                    it ->
-                        StandbyTable.writeOwner(
-                            it, timeouts.getOrDefault(it, Owners.UNKNOWN), into)));
-      }
-      writeAs(loader, into -> StandbyTable.write(state.in(Phase.FOLLOWING), into));
+              Standing.ofCopyAt(base.zxid(), Math.min(begunMillis, load.lastChangeMillis())));
+      load.run(old.loader(), newLoader(), state, host);
       end = new Moment(base.zxid(), begunMillis);
-      host.say("Copied and verified %,d nodes. Following from %s".formatted(inventory.size(), end));
+      host.say("Copied and verified %,d nodes. Following from %s".formatted(load.nodes(), end));
     }
   }
 
@@ -480,20 +422,6 @@ public final class Standby {
             primary.tables().stream()
                 .advance(old.moved(reader, through, millis, bytes, maxBytes), seen.readers(), into);
           }
-        });
-  }
-
-  /** For what may be written twice. Unlike a replica it tries again, so that no base is wasted. */
-  private void writeAs(long loader, Consumer<TransactionBuilder> write) {
-    ImportLock importLock = store.tables().importLock();
-    store.transact(
-        view -> view.get(importLock.state()),
-        (held, into) -> {
-          if (held.loader() != loader) {
-            throw Replica.takenOver();
-          }
-          importLock.dependOn(into);
-          write.accept(into);
         });
   }
 
