@@ -2,6 +2,8 @@
 
 2027-01-08 · current
 
+Since 0.5 the hang-up goes by [each session's own deadline](bug-a-server-kept-clients-that-it-could-not-keep-alive.md).
+
 **How it showed.** [On separate machines](the-redesign-on-separate-machines.md#faults) we cut a store node and eight of 26 servers off. Those servers should send their clients on within 6 s. One did, and the others took 9 to 45 s.
 In that run the cut took their clients too, so it cost nothing. Clients that can still reach such a server would have waited for two thirds of their timeout, and then for each further one that they tried.
 

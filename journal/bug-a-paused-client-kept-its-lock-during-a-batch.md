@@ -22,5 +22,6 @@
 An owner's replies stop when its lease ends. kazoo and Node.js then ping, and go on. A client whose xids look like C's will not, and is hung up on at once, with 2T/3 left to come back. Any other gets T/3 in which to ping.
 
 **Cost.** A live C client that owns or creates an ephemeral loses its connection if a batch takes over T/3 + 1.5 s. Its remaining calls end with `CONNECTIONLOSS`, and it keeps its session and its locks. ZooKeeper answers them all, and keeps a paused client's lock meanwhile.
+The stock client, with 10,000 calls and T = 10 s, got 768 answers, was hung up on after 4.95 s, and was back with its lock 32 ms later.
 
 **Tests.** `BacklogTest.aCClientThatIsPausedDuringABatchLosesItsLockInTime`, `soDoesOneBehindBuffersThatHoldAWholeProbe`, and `SilentCrowdTest`. The cost is `BacklogTest.aCClientWhichNeverPingsDuringABatchGetsAllOfIt`, which is expected to fail.

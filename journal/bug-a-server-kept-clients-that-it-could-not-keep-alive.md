@@ -45,4 +45,4 @@ The rule also first went by the last verdict on a connection, and hung up on cli
 
 **What no server can mend.** It does nothing while it is paused, and its hang-up does not cross a cut. It also takes 2.5 s to tell a cut from a failover. With T under 10 s that may leave time for a sound next server, but not for a hung one.
 
-**Tests.** `HangUpTest`, of whose cases all but those of a whole outage failed before.
+**Tests.** `HangUpTest`, in which each kind of fault failed before. On real processes none of the five cases above now loses a session, in one run each.

@@ -2,6 +2,8 @@
 
 2027-01-05 · current
 
+Since 0.5 the hang-up goes by [each session's own deadline](bug-a-server-kept-clients-that-it-could-not-keep-alive.md).
+
 ## Problem
 
 A heartbeat counts from its commit. An independent check of `c05ab9a` paused a server for nearly the timeout, with a dead client's last ping in its

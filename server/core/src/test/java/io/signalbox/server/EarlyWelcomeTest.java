@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** A resumption is answered before its commit, if the session is sure to outlast that answer. */
@@ -331,6 +332,21 @@ class EarlyWelcomeTest {
     rig.runFor(ofSeconds(4));
 
     assertThat(rig.connect(1).call(get("/lock", false)).text()).isEqualTo("new");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The answer rests on an earlier heartbeat, which need only last for 2T/3",
+      withExceptions = AssertionError.class)
+  void aSessionLivesForAWholeTimeoutAfterAnEarlyAnswer() {
+    Client moving = lockHolder(30_000);
+    giveUpTwoAttempts(rig, moving);
+    rig.runFor(ofSeconds(6));
+    makeTheThirdAttempt(moving);
+    rig.server(0).kill();
+    rig.runFor(ofSeconds(29));
+
+    assertThat(rig.count("sessions.expired")).as("expiries").isZero();
   }
 
   @Test

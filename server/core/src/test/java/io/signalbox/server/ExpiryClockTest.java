@@ -105,6 +105,23 @@ class ExpiryClockTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The first half second of each outage counts",
+      withExceptions = AssertionError.class)
+  void manyShortOutagesTakeNothingFromATimeout() {
+    Rig rig = new Rig(3);
+    rig.connect(0).cut();
+    for (int second = 0; second < 9; second++) {
+      rig.store.setOutage(true);
+      rig.runFor(ofMillis(600));
+      rig.store.setOutage(false);
+      rig.runFor(ofSeconds(1));
+    }
+
+    assertThat(rig.count("sessions.expired")).as("expiries").isZero();
+  }
+
   /** Such a store still answers clients that try again. */
   @Test
   @ExpectedToFail(
