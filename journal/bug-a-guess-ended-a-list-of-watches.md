@@ -18,6 +18,7 @@ We knew of the other cases, and [had chosen](what-a-list-of-watches-cannot-show.
 
 - To wait after every short piece, with no tally, held up the plainest listener until its ping (`aClientThatOnlyListensGetsItsEventsAtOnce`).
 - The wait for C 3.4 ended after its lease, which let a reply leave but no event. So it lost its connection. It now ends T/3 and 250 ms after the reconnect.
+- Our first version counted Go's pings while its last piece was unanswered, as in an outage of the store. A model that was making the simulator stricter found the reply that then passed its event.
 - To count pings only with no call between them would repeat events to every busy Go client that holds no watch. To presume at once would end all waiting, but Go shows a spent watch's event on its session's channel. Neither was built.
 
 **The cost.** A client that holds no watch, and is answered by time, gets the events of its watches in doubt again. Node.js and C drop them. Every session with a spent watch now commits a tally when it falls idle, at most each T/3, and when its connection ends.

@@ -129,6 +129,23 @@ class UnprovenListEndTest extends MovingWatcher {
     assertEventPrecedes(read);
   }
 
+  /** The server cannot read which library it is. Go sends no more of its list meanwhile. */
+  @Test
+  void norDoPingsWhileTheLastPieceIsUnanswered() {
+    beginLike(Library.GO);
+    watcher.must(get("/b", true));
+    rig.store.setPartialOutage(key -> key.toString().endsWith("\\xffg"), _ -> false);
+    Op secondPiece = missAChange();
+    int read = watcher.send(get("/a", false));
+    int firstPiece = watcher.send(watcher.fullPiece(List.of("/b"), NONE));
+    rig.runFor(ofMillis(10_500));
+    rig.store.setPartialOutage(_ -> false, _ -> false);
+    watcher.reply(firstPiece);
+    watcher.must(secondPiece);
+
+    assertEventPrecedes(read);
+  }
+
   /** Each of its pings comes on time, with nothing ahead of it. */
   @Test
   void busyGoWithoutAWatchGetsNoEventAgainIfItsLinkKeepsUp() {

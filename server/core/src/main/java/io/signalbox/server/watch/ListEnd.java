@@ -344,6 +344,10 @@ final class ListEnd {
       countedPingNanos = client.pingedNanos();
       pings++;
     }
+    // Go sends no further piece until the answer to its last one has left.
+    if (isListing() && !(awaitingAnswer.isEmpty() && client.isReady())) {
+      pings = 0;
+    }
     return client.idlePings() >= PINGS_WITHOUT_A_LIST
         && (isListing()
             ? pings >= PINGS_WITHOUT_A_FURTHER_PIECE && client.sentBytes() <= MAX_BYTES_AT_ONCE
