@@ -34,6 +34,7 @@ new store rides out a slow node, and grows and shrinks while it serves. Its comm
 [we traced one](order-log.md#tracing-a-commit). On separate machines a write now takes [about 60% of the time that it did](results-of-version-0.2.md#as-the-rate-rises), but the latency target is still missed.
 
 The third round only [fixed bugs](#the-bugs-of-version-02), and left 43 known issues. [The fourth](#the-fourth-round) began with those.
+It also turned many failing tests into stated limits, which was a mistake. The fifth takes that back, and again only [fixes bugs](#the-bugs-of-version-04).
 
 ## The decisions that shaped the system
 
@@ -462,3 +463,60 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [A path is looked up once](a-path-is-looked-up-once.md), with large values and wide directories; and [keeping a storm's owner busy](keeping-an-owner-busy.md)
 - [A write's first attempt is plain](a-plain-first-attempt.md), why writes are tried again, and what the store could be spared
 - [A mirror of the tree in each server](a-mirror-of-the-tree.md), a path not taken
+
+## The bugs of version 0.4
+
+[One page](the-bugs-of-0.4.md) says how they were found, and where each stands.
+
+**The standby, the archive and undo**
+- [Three seconds of a wrong clock ruined an archive](bug-a-wrong-clock-ruined-the-archive.md)
+- [A forced promotion went ahead while changes still arrived](bug-forced-promotion-beside-a-live-primary.md)
+- [A promotion stopped the primary, and then could not finish](bug-promotion-leaves-no-cluster-serving.md)
+- [A promotion gave out names and zxids that had been given before](bug-promotion-sets-names-back.md)
+- [The standby and the archive did not notice a fork of history](bug-readers-miss-a-fork.md)
+- [A standby filled up in plain use, or was blocked by a stray key](bug-standby-fills-up-or-is-blocked.md)
+- [A standby that was interrupted skipped acknowledged writes](bug-standby-skips-writes.md)
+- [An undo confused the nodes of one path, and had containers deleted](bug-undo-confuses-the-nodes-of-a-path.md)
+
+**The store**
+- [A store node did not start on a volume of its own](bug-a-node-did-not-start-on-a-new-volume.md)
+- [A client's data passed for a record of the order log](bug-client-data-passed-for-an-order-record.md)
+- [`force-rejoin` gave up a node that was only paused](bug-force-rejoin-gave-up-a-paused-node.md)
+- [`force-rejoin` set zxids and names back, and nobody noticed](bug-force-rejoin-set-zxids-back.md)
+
+**Backup, restore, import and export**
+- [A backup did not fit a store of the same size](bug-a-backup-did-not-fit-its-own-store.md)
+- [A backup replaced a newer one](bug-a-backup-replaced-a-newer-one.md)
+- [A load left old quotas and bans in force, and dropped a new ban](bug-a-load-left-old-quotas-and-bans.md)
+- [A paused import cut over without acknowledged writes](bug-a-paused-import-missed-writes.md)
+- [An export or a planned move took a paused server for stopped](bug-a-paused-server-is-taken-for-stopped.md)
+- [A planned move doubled a limit on sessions](bug-a-planned-move-doubled-a-limit-on-sessions.md)
+- [A prompt restore gave a held lock to another](bug-a-prompt-restore-gave-a-held-lock-away.md)
+- [An import deleted the TTL nodes of ZooKeeper 3.5.3](bug-an-import-deleted-old-ttl-nodes.md)
+- [An import followed a log that ZooKeeper had abandoned](bug-an-import-followed-an-abandoned-log.md)
+- [Names repeated, or zxids went back, after a restore](bug-names-repeated-after-a-second-restore.md)
+- [Sessions aged in a paused load](bug-sessions-aged-in-a-paused-load.md)
+
+**Events**
+- [A drain dropped a list of watches](bug-a-drain-dropped-a-list-of-watches.md)
+- [A drain left a recipe of kazoo deaf](bug-a-drain-left-a-kazoo-recipe-deaf.md)
+- [A drain stopped kazoo in its login](bug-a-drain-stopped-kazoo-in-its-login.md)
+- [A guess ended a list of watches](bug-a-guess-ended-a-list-of-watches.md)
+- [A login behind the list of watches missed an event](bug-a-login-behind-the-list-missed-an-event.md)
+- [A long ACL passed for a lost event](bug-a-long-acl-passed-for-a-lost-event.md)
+- [Sessions were served across a gap in their events](bug-sessions-were-served-across-a-gap.md)
+
+**Sessions and locks**
+- [A client was told "expired" before its nodes were gone](bug-a-client-was-told-expired-before-its-nodes-were-gone.md)
+- [A close behind a call was dropped](bug-a-close-behind-a-call-was-dropped.md)
+- [A close passed for a receipt of events](bug-a-close-passed-for-a-receipt.md)
+- [A paused client kept its lock during a batch](bug-a-paused-client-kept-its-lock-during-a-batch.md)
+- [A server kept clients that it could not keep alive](bug-a-server-kept-clients-that-it-could-not-keep-alive.md)
+- [A session outlived the history that its client had seen](bug-a-session-outlives-lost-history.md)
+
+**The tree**
+- [A container went without its grace](bug-a-container-went-without-its-grace.md)
+- [One write with a long quota path stopped a server](bug-a-long-quota-path-stopped-a-server.md)
+- [A new quota did not count the writes just ahead of it](bug-a-new-quota-missed-its-own-transaction.md)
+- [A walk of the tree threw at a node that was being deleted](bug-a-walk-meets-half-a-node.md)
+- [Node.js was answered out of turn](bug-node-was-answered-out-of-turn.md)

@@ -4,7 +4,7 @@
 
 This page is a list and not a decision. It has every bug that could lose data, give a wrong answer, break a promise or stop
 progress; slowness is in the entries on speed. An empty first cell means "the same as above". [The words](words.md) are
-explained on their own page.
+explained on their own page, and [the bugs of 0.4](the-bugs-of-0.4.md) have one too.
 
 ## Fixed
 
