@@ -18,9 +18,10 @@
 
 **The fix.** `SessionAttach` refuses only a session that owns nothing, or a wrong password for a sound one.
 That is not enough for Curator, which opens a new session by itself T after its connection has ended, while the nodes stay for T + 1.5 s or more. So an evicted owner is answered no more from the eviction on, but is hung up on only 4 s after its last frame (`Dismissal`).
+A model that tried to break this found that a write under way learned of the eviction first, and hung up at once. It now goes the same way.
 
 **Cost.** An evicted holder is now `SUSPENDED` before its lock passes on, but `LOST` only just after, as with any expiry. After a restore or a promotion, an owner of ephemerals waits up to T for its new session.
 
-**What no server can mend.** A client that has given its session up by itself, during an outage, can still meet that session's nodes. So it can with ZooKeeper.
+**Still open.** A client that has given its session up by itself can still meet that session's nodes. Curator does after a restore, since its timeout runs from the loss and theirs from the load.
 
 **Tests.** `ToldExpiredTest`.

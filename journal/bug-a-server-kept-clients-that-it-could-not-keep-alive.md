@@ -36,12 +36,13 @@ All three counted on the client leaving by itself. Node.js never does, Go waits 
 That leaves T/3 + 2.5 s, for a silent next server and two pauses. A stale ping is hung up on at once if the next one would be too late.
 
 A server keeps its clients past that only if each other server says that it is out too. It cannot ask one that has joined since, so even then it hangs up on Go and Node.js, as late as the others leave by themselves.
-Their resumptions wait half a second at a server without the store, and those of other clients T/3. If all servers are out, they wait as long as a connection does.
+Their resumptions wait half a second at a server without the store, or as long as a connection does if all servers are out. Those of other clients wait T/8 in the first T after the loss, and T/3 at a server that has never had the store.
 
 **Failed attempts.** With hang-ups alone, a pause of 3 s cost every connection at T = 10 s, and `ContentionTest` rightly failed. So a stale frame from the first 3.5 s now gets a heartbeat, with the earliest date under which it may be answered. That is at most 2 s late, as a fresh frame's may be.
 The rule also first went by the last verdict on a connection, and hung up on clients whose fresh ping had just come.
+At first all those waited T/3, and a dead server counted as a silent one. A model that tried to break the fix lost sessions both ways: with three of four servers cut off, and with kazoo in an outage of 65 s beside a killed server. Now a server that refuses connections counts as out.
 
-**Cost.** In an outage of the whole store, Node.js now loses its connection like the others, and a dead server makes all lose theirs a second sooner. No session expires for that.
+**Cost.** In an outage of the whole store, Node.js now loses its connection like the others, and a silent server makes all lose theirs a second sooner. kazoo then fails a few more rounds, so it takes a shorter outage for its pause to outgrow its timeout.
 
 **What no server can mend.** It does nothing while it is paused, and its hang-up does not cross a cut. It also takes 2.5 s to tell a cut from a failover. With T under 10 s that may leave time for a sound next server, but not for a hung one.
 

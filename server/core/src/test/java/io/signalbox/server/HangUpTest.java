@@ -102,6 +102,43 @@ class HangUpTest {
     assertThat(waiting.getFirst().isConnected()).isFalse();
   }
 
+  /** Its client pauses for up to a second before each handshake. */
+  @Test
+  void inTimeForTwoMoreServersThatAreCutOffWithIt() {
+    rig = new Rig(4);
+    connect(30_000, false);
+    for (int inside = 0; inside < 3; inside++) {
+      rig.server(inside).setCut(true);
+      rig.network.cut("server-" + inside, "server-3");
+    }
+    Client client = waiting.getFirst();
+    for (int next = 1; next <= 3; next++) {
+      rig.await(() -> !client.isConnected());
+      rig.runFor(ofSeconds(1));
+      client.beginToConnect(next);
+    }
+
+    client.must(exists("/", false));
+  }
+
+  /** Each hang-up would double kazoo's next pause, until it slept through the store's return. */
+  @ParameterizedTest
+  @CsvSource({"true, 3", "false, 15"})
+  void butNotInALongOutageBesideALostServer(boolean refuses, int afterSeconds) {
+    connect(10_000, false);
+    rig.store.setOutage(true);
+    if (refuses) {
+      rig.server(2).kill();
+    } else {
+      rig.server(2).pause();
+    }
+    rig.runFor(ofSeconds(afterSeconds));
+    waiting.getFirst().beginToConnect(1);
+    rig.runFor(timeout);
+
+    assertThat(waiting.getFirst().isConnected()).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"4000, false", "4000, true", "10000, false", "10000, true"})
   void anOutageOfTheWholeStoreBesideADeadServerExpiresNobody(int timeoutMillis, boolean likeGo) {

@@ -68,6 +68,19 @@ class ToldExpiredTest extends WithOperator {
   }
 
   @Test
+  void orItsServerLearnsOfTheEvictionFromAWrite() {
+    for (int i = 0; i < 2000; i++) {
+      rig.clientLoop.schedule(ofMillis(i), () -> owner.send(set("/queue", "busy")));
+    }
+    rig.runFor(ofMillis(1500));
+    controls.expire(owner.session, false);
+    rig.await(() -> !owner.isConnected());
+
+    rig.runFor(TIMEOUT);
+    assertAreGone(rig);
+  }
+
+  @Test
   void afterARestoreOfLessThanItsClientHasSeen() {
     Copy copy = new Copy(rig).finish();
     owner.must(set("/queue", "later"));

@@ -66,13 +66,14 @@ final class IsolationDetector {
 
   private void ask() {
     long lostNanos = storeNanos;
+    long askedNanos = loop.nowNanos();
     Peers.ask(
         loop,
         network,
         peers,
         census -> {
           if (storeNanos == lostNanos) {
-            onAnswers(census);
+            onAnswers(census, loop.nowNanos() - askedNanos < INTERVAL.toNanos());
           }
         });
     loop.schedule(
@@ -84,14 +85,15 @@ final class IsolationDetector {
         });
   }
 
-  private void onAnswers(Peers.Census census) {
+  private void onAnswers(Peers.Census census, boolean noneWasSilent) {
     if (standing == Standing.ISOLATED) {
       // It stays so until it has the store again, since it can serve nobody till then.
       return;
     }
     if (!census.anyServes() && 2 * (census.answered() + 1) > peers.size() + 1) {
       confirmations = 0;
-      set(census.answered() == peers.size() ? Standing.ALL_OUT : Standing.IN_DOUBT);
+      Standing withoutSome = noneWasSilent ? Standing.OUT_OR_GONE : Standing.IN_DOUBT;
+      set(census.answered() == peers.size() ? Standing.ALL_OUT : withoutSome);
     } else if (++confirmations >= CONFIRMATIONS) {
       LOG.warn(
           "Sending all clients on: this server has lost the store, and others seem not to have");

@@ -19,6 +19,9 @@ final class Dismissal {
    */
   private static final long CLEANUP_NANOS = SECONDS.toNanos(4);
 
+  /** A server that has lost the store must not keep a live client waiting. */
+  private static final long MAX_READ_NANOS = SECONDS.toNanos(1);
+
   private Dismissal() {}
 
   static void begin(StoreContext context, Connection connection) {
@@ -34,7 +37,7 @@ final class Dismissal {
     } else if (!connection.takesCalls() || hangUpNanos - nowNanos <= 0) {
       connection.close();
     } else {
-      liveness.fallSilentUntil(hangUpNanos);
+      liveness.fallSilentUntil(nowNanos + Math.min(MAX_READ_NANOS, hangUpNanos - nowNanos));
       context
           .readRunner()
           .read(
@@ -42,7 +45,9 @@ final class Dismissal {
               connection::isOpen,
               view -> isEvictedOwner(liveness.session(), view),
               mustWait -> {
-                if (!mustWait) {
+                if (mustWait) {
+                  liveness.fallSilentUntil(hangUpNanos);
+                } else {
                   connection.close();
                 }
               });

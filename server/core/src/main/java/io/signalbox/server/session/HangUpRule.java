@@ -9,6 +9,7 @@ import io.signalbox.server.session.PauseDetector.Verdict;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * A server that cannot keep a session alive hangs up while that session still has time to move.
@@ -32,6 +33,9 @@ final class HangUpRule {
   private final Counter shed;
   private Standing standing = Standing.IN_DOUBT;
 
+  /** When it last ceased to be in touch, if ever. */
+  private OptionalLong lostStoreNanos = OptionalLong.empty();
+
   HangUpRule(StoreContext context, ConnectionRegistry registry, PauseDetector detector) {
     this.loop = context.loop();
     this.registry = registry;
@@ -41,6 +45,9 @@ final class HangUpRule {
 
   /** While it is isolated, the loop has no connections and takes no handshakes. */
   void setStanding(Standing now) {
+    if (standing == Standing.IN_TOUCH) {
+      lostStoreNanos = OptionalLong.of(loop.nowNanos());
+    }
     standing = now;
     if (isIsolated()) {
       List<Connection> all = registry.greetedConnections();
@@ -87,7 +94,11 @@ final class HangUpRule {
    * long.
    */
   private boolean mayAgeWithoutUs(Connection connection) {
-    return standing != Standing.IN_TOUCH && (standing != Standing.ALL_OUT || connection.mayBeGo());
+    return switch (standing) {
+      case IN_TOUCH -> false;
+      case ALL_OUT, OUT_OR_GONE -> connection.mayBeGo();
+      case IN_DOUBT, ISOLATED -> true;
+    };
   }
 
   /** Whether sessions have aged, though a frame has waited longer than slow disks explain. */
@@ -98,10 +109,21 @@ final class HangUpRule {
   }
 
   /**
-   * Ends a resumption that waits here without a store. Its session's deadline is unknown. kazoo
+   * A waiting session's deadline is unknown, so this leaves time for two such servers. But kazoo
    * doubles its pause after each round of failures, and could sleep through the store's return. So
-   * a client that may be kazoo is held for as long as it would wait by itself among three servers.
+   * it is hurried only while a session that was cut off with this server can still be saved.
    */
+  private boolean hasWaitedEnough(Connection connection, int timeoutMillis, long waitedNanos) {
+    if (connection.mayBeGo()) {
+      return standing != Standing.ALL_OUT || waitedNanos >= Deadlines.lastChance(timeoutMillis);
+    } else if (lostStoreNanos.isEmpty()) {
+      return waitedNanos >= Deadlines.ping(timeoutMillis);
+    }
+    return waitedNanos >= Deadlines.timeout(timeoutMillis) / 8
+        && loop.nowNanos() - lostStoreNanos.getAsLong() < Deadlines.timeout(timeoutMillis);
+  }
+
+  /** Ends a resumption that waits here without a store. */
   void watchResumption(Connection connection, int timeoutMillis) {
     watchResumption(connection, timeoutMillis, loop.nowNanos());
   }
@@ -113,10 +135,8 @@ final class HangUpRule {
           if (!connection.isOpen() || connection.liveness().session() != 0) {
             return;
           }
-          long heldNanos = connection.mayBeGo() ? 0 : Deadlines.ping(timeoutMillis);
-          heldNanos =
-              standing == Standing.ALL_OUT ? Deadlines.lastChance(timeoutMillis) : heldNanos;
-          if (mayAgeWithoutUs(connection) && loop.nowNanos() - sinceNanos >= heldNanos) {
+          if (mayAgeWithoutUs(connection)
+              && hasWaitedEnough(connection, timeoutMillis, loop.nowNanos() - sinceNanos)) {
             connection.earlyWelcome().turnAway();
           } else {
             watchResumption(connection, timeoutMillis, sinceNanos);

@@ -6,6 +6,8 @@ public enum Standing {
   IN_TOUCH,
   /** Every server that it knows of says that it has no store either. So no session ages. */
   ALL_OUT,
+  /** Most say so, and the rest refuse to be asked. Those have died, or a firewall says so. */
+  OUT_OR_GONE,
   /** It has no store, or never had, and cannot tell whether some other server has. */
   IN_DOUBT,
   /** It has no store, and for seconds another server has had it, or most have not answered. */

@@ -88,6 +88,6 @@ class Writing extends Step implements WriteListener {
   /** Closing gives the client CONNECTIONLOSS, which means that the outcome is unknown. */
   @Override
   public final void lost() {
-    session.connection.close();
+    Dismissal.begin(session.context, session.connection);
   }
 }
