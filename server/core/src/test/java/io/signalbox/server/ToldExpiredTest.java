@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that knows its session to be over never finds that session's ephemerals. */
 class ToldExpiredTest extends WithOperator {
@@ -93,6 +94,21 @@ class ToldExpiredTest extends WithOperator {
     restored.runFor(ofSeconds(2));
 
     assertIsToldOnlyOnceTheyAreGone(back, restored);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Curator's timeout runs from the loss, and that of its nodes from the load",
+      withExceptions = AssertionError.class)
+  void evenIfItsClientHasGivenTheSessionUpMeanwhile() {
+    Copy copy = new Copy(rig).finish();
+    Rig restored = new Rig(2, 1);
+    assertThat(copy.load(restored)).isCompleted();
+    restored.runFor(TIMEOUT.dividedBy(2));
+    Client anew = new Client(restored, (int) TIMEOUT.toMillis());
+    anew.connect(0);
+
+    assertThat(anew.call(Client.list("/queue", false)).children()).isEmpty();
   }
 
   @Test
