@@ -21,6 +21,8 @@ A planned move was harder, since in 0.4 its first command is a plain `backup`, w
 
 If the old store does not answer, the restore goes on only if the backup stopped it, or if neither a tick nor the roster listed a server. A backup of 0.4 or earlier gets a warning: to refuse it would close the only way from 0.1.
 
+At first we took another store at that address for proof that the old one was gone. A model, testing this fix, moved between two machines that both had their store on loopback. It also found that an eviction after a plain backup was dropped, that servers of 0.3 do not obey the marker, and that a timer could replace the move's file. Each is now refused.
+
 **The cost.** One more command before servers can run after an export. After a plain backup, one more read of the tree, or 4 s if the old store is gone. Killed servers and a store that is gone rule a planned move out.
 
 **Tests.** `MoveTest`, and `OldStoreTest` on real processes.

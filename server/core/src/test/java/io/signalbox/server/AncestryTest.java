@@ -11,10 +11,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Ancestry.Cause;
+import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.NameOffsets;
+import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Branching;
+import io.signalbox.server.transfer.Item;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -77,12 +80,62 @@ class AncestryTest {
     rig.server(0).kill();
     BlockingStore store = ChangeStreamTest.blockingStore(rig, rig.clientLoop);
 
-    Branching.afterSetBack(store, false, 40_000, NOW);
+    Branching.afterSetBack(store, false, 40_000, NOW, (_, alone) -> alone);
 
     int server = rig.startServer();
     rig.runFor(ofSeconds(1));
     assertThat(old.connect(server)).isFalse();
     assertThat(store.look(ReadView::version)).isLessThan(root.ceilingAt(NOW));
+  }
+
+  @Test
+  void aSessionThatALossHasEndedStaysEndedAfterAMove() {
+    Rig rig = new Rig(1, 1);
+    Client old = rig.connect(0);
+    setBack(rig);
+
+    assertThat(new Copy(rig).finish().items.get(new ItemId.Session(old.session)))
+        .isInstanceOfSatisfying(
+            Item.Session.class, it -> assertThat(Passwords.isWithheld(it.password())).isTrue());
+  }
+
+  @Test
+  void aLossInAnEmptyStoreDoesNotTouchTheTreeThatIsLoadedThere() {
+    Rig source = new Rig(1, 1);
+    source.connect(0).must(create("/jobs", PERSISTENT));
+    Rig rig = new Rig(2, 1);
+    rig.runFor(ofSeconds(1));
+    int server = setBack(rig);
+    rig.runFor(ofSeconds(60));
+
+    assertThat(new Copy(source).finish().load(rig)).isCompleted();
+
+    rig.connect(server).must(create("/jobs/", SEQUENTIAL), delete("/jobs/0000000000"));
+  }
+
+  @Test
+  void inAnOlderFormatASetBackRaisesTheCountersInstead() {
+    Rig rig = Rig.ofOldFormat(1);
+    rig.connect(0).must(create("/jobs", PERSISTENT));
+
+    Client client = rig.connect(setBack(rig));
+
+    assertThat(client.call(create("/jobs/", SEQUENTIAL)).path())
+        .isGreaterThanOrEqualTo("/jobs/0004600000");
+  }
+
+  /** Returns the server that it starts afterwards. */
+  private static int setBack(Rig rig) {
+    rig.server(0).kill();
+    Branching.afterSetBack(
+        ChangeStreamTest.blockingStore(rig, rig.clientLoop),
+        false,
+        40_000,
+        NOW,
+        (_, alone) -> alone);
+    int server = rig.startServer();
+    rig.runFor(ofSeconds(1));
+    return server;
   }
 
   @Test

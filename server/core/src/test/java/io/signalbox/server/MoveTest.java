@@ -92,6 +92,28 @@ class MoveTest {
   }
 
   @Test
+  void itIsRefusedBesideAServerThatMayNotObey() {
+    Rig old = Rig.ofOldFormat(1);
+    old.runFor(ofSeconds(1));
+    old.server(0).pause();
+
+    assertThatThrownBy(() -> Move.stop(ChangeStreamTest.blockingStore(old, old.clientLoop), 7))
+        .hasMessageContaining("has not drained");
+  }
+
+  @Test
+  void anOrderCountsAsActivityThoughNoServerRuns() {
+    rig.runFor(ofSeconds(1));
+    rig.server(0).kill();
+    rig.runFor(ofSeconds(1));
+    long before = store.look(Move.Standing::in).activity();
+
+    WithOperator.controlsOf(rig).ban(WithOperator.user("ann"), Duration.ofHours(1));
+
+    assertThat(store.look(Move.Standing::in).activity()).isGreaterThan(before);
+  }
+
+  @Test
   void aPromotionsStopIsNeitherLiftedNorTakenOver() {
     rig.server(0).kill();
     store.transact(Failover::stoppedFor, (_, into) -> Failover.stop(5, into));

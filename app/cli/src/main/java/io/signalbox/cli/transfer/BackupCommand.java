@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -98,7 +99,7 @@ public final class BackupCommand implements Runnable {
         new BackupNote.Source(
             OldStore.locationOf(cluster.configuration()),
             move,
-            before.lastSign(),
+            before.activity(),
             before.mayHaveServers(),
             store.look(Failover::embargoMillis),
             store.look(TakenSeats::in));
@@ -121,7 +122,7 @@ public final class BackupCommand implements Runnable {
     long loadedZxid = store.look(view -> view.get(view.tables().importLock().state())).loadedZxid();
     report.say("Writing " + file);
     try {
-      report.say("Backed up " + write(zxid, loadedZxid, note, spool));
+      report.say("Backed up " + write(zxid, loadedZxid, after.move(), note, spool));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -130,13 +131,17 @@ public final class BackupCommand implements Runnable {
     }
   }
 
-  private Inventory write(long zxid, long loadedZxid, BackupNote note, Spool spool)
+  private Inventory write(
+      long zxid, long loadedZxid, OptionalLong move, BackupNote note, Spool spool)
       throws IOException {
     Path partial = newFileBeside();
     partial.toFile().deleteOnExit();
     Inventory inventory = new Inventory(zxid);
     Replacement replacement = new Replacement(file);
     Optional<Lineage> lineage = force ? Optional.empty() : replacement.readEarlier();
+    if (lineage.filter(it -> move.stream().anyMatch(it::isOfMove)).isPresent()) {
+      throw replacement.refusal("it is for the planned move that has stopped this store");
+    }
     try (FileChannel out = FileChannel.open(partial, StandardOpenOption.WRITE)) {
       BackupWriter writer = new BackupWriter(Channels.newOutputStream(out), zxid, note);
       spool.drain(

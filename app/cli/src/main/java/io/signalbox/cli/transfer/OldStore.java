@@ -81,12 +81,14 @@ final class OldStore {
     }
     BackupNote.Source source = note.source().orElseThrow();
     try (Target old = reach(source.location(), own)) {
-      if (old == null) {
+      // Another store may answer there, as on another machine's loopback.
+      if (old == null
+          || old.blocking()
+              .look(Ancestry::in)
+              .filter(it -> it.lastZxidOf(note.ancestry()).isPresent())
+              .isEmpty()) {
         doWithout(source);
-      } else if (old.blocking()
-          .look(Ancestry::in)
-          .filter(it -> it.lastZxidOf(note.ancestry()).isPresent())
-          .isPresent()) {
+      } else {
         stop(old, source, backup);
         report.say("The old store is stopped");
       }
@@ -96,7 +98,7 @@ final class OldStore {
   private static void stop(Target old, BackupNote.Source source, BackupReader backup) {
     Move.Standing standing = old.blocking().look(Move.Standing::in);
     if (!standing.move().equals(OptionalLong.of(source.move()))) {
-      requireUnused(standing.move().isPresent() || standing.lastSign() == source.lastSign());
+      requireUnused(standing.move().isPresent() || standing.activity() == source.activity());
       old.stopForMove().during(() -> requireUnused(holdsJust(backup, old.blocking())));
     }
   }

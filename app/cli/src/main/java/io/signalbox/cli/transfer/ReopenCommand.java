@@ -5,6 +5,7 @@ import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.transfer.Branching;
 import io.signalbox.server.transfer.Move;
+import java.nio.file.Path;
 import java.time.Instant;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,11 +42,18 @@ public final class ReopenCommand implements Runnable {
               "a server is running, and nothing was changed: stop every server first");
         }
         boolean zxidsWentBack = !cluster.configuration().usesFoundationDb();
+        Instant now = Instant.now();
+        Path notes = LastRestore.accountsFolder();
         Branching.afterSetBack(
-            target.blocking(), zxidsWentBack, target.longestTimeoutMillis(), Instant.now());
+            target.blocking(),
+            zxidsWentBack,
+            target.longestTimeoutMillis(),
+            now,
+            (old, alone) ->
+                LastRestore.clearing(
+                    alone, new LastRestore.Copy(old, 0, Instant.EPOCH, Instant.EPOCH), notes, now));
         Ancestry branch = target.blocking().look(Ancestry::in).orElseThrow();
-        LastRestore.of(branch, branch.branch(), Instant.now())
-            .leaveFor(branch, LastRestore.accountsFolder());
+        LastRestore.of(branch, branch.branch(), now).leaveFor(branch, notes);
       }
       report.say(
           Move.reopen(target.blocking()) || wasSetBack

@@ -127,6 +127,12 @@ public final class Failover {
     into.add(RuleTable.set(SESSIONS_ENDED, version));
   }
 
+  /** For a store that is emptied: what a loss left in its markers is not of the next tree. */
+  public static void forgetLosses(TransactionBuilder into) {
+    into.add(new Mutation.Clear(SESSIONS_ENDED));
+    into.add(new Mutation.Clear(Keyspace.registrations(Keyspace.NAME_OFFSETS)));
+  }
+
   /** What {@link #endSessionsThrough} was last given, or less than any epoch. */
   public static long sessionsEndedThrough(List<Row> markers) {
     return number(SESSIONS_ENDED, markers).orElse(-1);

@@ -34,6 +34,11 @@ public final class Passwords {
     return ByteBuffer.wrap(password).put(WITHHELD).array();
   }
 
+  /** The same, in place of this secret. */
+  public static byte[] withheld(byte[] secret) {
+    return ByteBuffer.wrap(current(digest(secret, WITHHELD))).put(WITHHELD).array();
+  }
+
   public static boolean isWithheld(byte[] password) {
     return Arrays.equals(Arrays.copyOf(password, WITHHELD.length), WITHHELD);
   }

@@ -33,14 +33,14 @@ public record BackupNote(
    *
    * @param location the settings that lead to it
    * @param move the id under which this backup stopped it, or zero
-   * @param lastSign as in {@link Move.Standing}
+   * @param activity as in {@link Move.Standing}
    * @param mayHaveServers likewise
    * @param embargoMillis as {@link Failover#embargoMillis}
    */
   public record Source(
       String location,
       long move,
-      long lastSign,
+      long activity,
       boolean mayHaveServers,
       int embargoMillis,
       TakenSeats seats) {
@@ -49,7 +49,7 @@ public record BackupNote(
       byte[] taken = seats.encode();
       ByteBuffer out =
           ByteBuffer.allocate(2 * Integer.BYTES + taken.length + text.length + 2 * Long.BYTES + 1);
-      out.putInt(text.length).put(text).putLong(move).putLong(lastSign);
+      out.putInt(text.length).put(text).putLong(move).putLong(activity);
       return out.put((byte) (mayHaveServers ? 1 : 0)).putInt(embargoMillis).put(taken).array();
     }
 

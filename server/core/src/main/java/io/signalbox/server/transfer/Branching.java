@@ -1,15 +1,23 @@
 package io.signalbox.server.transfer;
 
 import io.signalbox.contract.Limits;
+import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.NameOffsets;
+import io.signalbox.server.schema.Node;
+import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.TransactionBuilder;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.stream.Gatherers;
 
 /**
  * Begins a branch in a store that has lost the end of its own history. Move the store past {@link
@@ -17,13 +25,25 @@ import java.time.Instant;
  *
  * @param ancestry that of the new branch
  */
-public record Branching(long aboveZxid, Ancestry ancestry, int longestTimeoutMillis) {
+public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) {
+  /** So many fit a transaction even with the longest paths. */
+  private static final int NODES_AT_ONCE = 100;
+
+  public long aboveZxid() {
+    return leap.aboveZxid();
+  }
+
   /**
    * It may miss.
    *
    * @param keptZxid through which the history is whole
    */
   public static Branching afterLoss(ReadView view, long keptZxid, Instant now) {
+    return afterLoss(view, keptZxid, now, (_, alone) -> alone);
+  }
+
+  private static Branching afterLoss(
+      ReadView view, long keptZxid, Instant now, BiFunction<Ancestry, Leap, Leap> widen) {
     Ancestry old = view.get(Ancestry.stored()).orElseGet(() -> Ancestry.first(keptZxid, now));
     long keptMillis =
         view.get(view.tables().expiry().membership()).ticks().stream()
@@ -40,10 +60,12 @@ public record Branching(long aboveZxid, Ancestry ancestry, int longestTimeoutMil
         Math.max(
             Leap.zxidsAfter(keptZxid, lost),
             ceiling <= Limits.MAX_SKIPPED_VERSIONSTAMP ? ceiling : 0);
-    Leap leap = new Leap(Math.min(above, Limits.MAX_SKIPPED_VERSIONSTAMP), byAge.counterMargin());
+    Leap leap =
+        widen.apply(
+            old, new Leap(Math.min(above, Limits.MAX_SKIPPED_VERSIONSTAMP), byAge.counterMargin()));
     int format = StoredFormat.check(view.get(ChangeStream.markers()));
     return new Branching(
-        leap.aboveZxid(),
+        leap,
         leap.skippingNames(
             leap.branch(old, keptZxid, Ancestry.Cause.LOSS, now), NameOffsets.EVERY_PARENT, format),
         Failover.longestTimeoutMillis(view));
@@ -53,15 +75,65 @@ public record Branching(long aboveZxid, Ancestry ancestry, int longestTimeoutMil
    * Does it all for a store that an operator has set back, and on which no server has run since.
    *
    * @param zxidsWentBack false if the store's versions have gone on rising, as after fdbrestore
+   * @param clear gives the leap that also clears what else has been served of that tree
    */
   public static void afterSetBack(
-      BlockingStore store, boolean zxidsWentBack, int maxTimeoutMillis, Instant now) {
+      BlockingStore store,
+      boolean zxidsWentBack,
+      int maxTimeoutMillis,
+      Instant now,
+      BiFunction<Ancestry, Leap, Leap> clear) {
     long keptZxid = store.look(Move.Standing::in).lastSign();
-    Branching branching = store.look(view -> afterLoss(view, keptZxid, now));
+    // Servers that drained have left no tick to tell how old the store is.
+    List<String> paths = new ArrayList<>();
+    AtomicLong newestMillis = new AtomicLong();
+    store.forEachNode(
+        node -> {
+          paths.add(node.path());
+          newestMillis.accumulateAndGet(node.mtime(), Math::max);
+        });
+    long ageMillis = newestMillis.get() == 0 ? 0 : now.toEpochMilli() - newestMillis.get();
+    Leap byNodes =
+        new Leap(0, Leap.over(0, Duration.ofMillis(ageMillis).plusHours(1)).counterMargin());
+    Branching branching =
+        store.look(
+            view -> {
+              boolean isDated = !view.get(view.tables().expiry().membership()).ticks().isEmpty();
+              return afterLoss(
+                  view,
+                  keptZxid,
+                  now,
+                  (old, alone) -> clear.apply(old, isDated ? alone : alone.atLeast(byNodes)));
+            });
+    if (store.look(StoredFormat::check).orElse(Release.FORMAT_0_5) < Release.FORMAT_0_5) {
+      paths.stream()
+          .gather(Gatherers.windowFixed(NODES_AT_ONCE))
+          .forEach(some -> branching.raiseCounters(some, store));
+    }
     if (zxidsWentBack) {
-      store.skipPast(branching.aboveZxid);
+      store.skipPast(branching.aboveZxid());
     }
     store.transact(view -> view, (view, into) -> branching.write(view, maxTimeoutMillis, into));
+  }
+
+  /** For a format without offsets. To do it twice only skips more names. */
+  private void raiseCounters(List<String> paths, BlockingStore store) {
+    Nodes nodes = store.tables().nodes();
+    store.transact(
+        view -> paths.stream().map(path -> view.get(nodes.node(path))).toList(),
+        (found, into) -> {
+          for (int i = 0; i < paths.size(); i++) {
+            Node node = found.get(i);
+            long step = node.exists() ? leap.stepAt(paths.get(i), node) : 0;
+            if (step > 0) {
+              nodes.write(
+                  paths.get(i),
+                  node,
+                  node.with(node.children().skipping(step, node.pzxid())),
+                  into);
+            }
+          }
+        });
   }
 
   /**

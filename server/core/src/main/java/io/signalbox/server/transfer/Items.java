@@ -1,7 +1,9 @@
 package io.signalbox.server.transfer;
 
 import io.signalbox.server.schema.Acls;
+import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
+import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.Node;
@@ -49,6 +51,11 @@ public final class Items {
     SessionState state = view.get(view.tables().sessions().state(id));
     if (state == SessionState.NONE) {
       return Optional.empty();
+    }
+    if (state.canBeResumed()
+        && state.epoch() <= Failover.sessionsEndedThrough(view.get(ChangeStream.markers()))) {
+      return Optional.of(
+          new Item.Session(id, true, state.timeoutMillis(), Passwords.withheld(state.password())));
     }
     var session =
         new Item.Session(

@@ -52,6 +52,7 @@ public final class Lineage {
   private final Map<String, Mark> oldest = new HashMap<>();
   private final Map<String, Mark> latest = new HashMap<>();
   private final Optional<Ancestry> earlierAncestry;
+  private final long earlierMove;
   private long lastChange;
   private boolean hasSurvivor;
   private Optional<String> setBack = Optional.empty();
@@ -59,6 +60,8 @@ public final class Lineage {
   /** Reads the earlier backup as far as it is sound. */
   public Lineage(BackupReader earlier) {
     earlierZxid = earlier.zxid();
+    earlierMove =
+        earlier.note().flatMap(BackupNote::source).map(BackupNote.Source::move).orElse(0L);
     earlierAncestry = earlier.note().map(BackupNote::ancestry);
     var byAge = new PriorityQueue<>(comparingLong(Mark::czxid).reversed());
     var byChange = new PriorityQueue<>(comparingLong(Mark::changed));
@@ -81,6 +84,11 @@ public final class Lineage {
     }
     byAge.forEach(mark -> oldest.put(mark.path, mark));
     byChange.forEach(mark -> latest.put(mark.path, mark));
+  }
+
+  /** Whether the earlier backup stopped its store under this id. */
+  public boolean isOfMove(long move) {
+    return earlierMove == move;
   }
 
   /** Takes each item of the later backup. */

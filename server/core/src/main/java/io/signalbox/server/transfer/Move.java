@@ -1,9 +1,11 @@
 package io.signalbox.server.transfer;
 
+import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.ExpiryIndex.Membership;
 import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Roster;
+import io.signalbox.server.schema.RuleTable;
 import io.signalbox.server.schema.StoredFormat;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,16 +23,28 @@ public final class Move {
    * @param mayHaveServers false if every server that it has had has drained
    */
   public record Standing(
-      OptionalLong move, boolean isReplacedByStandby, long lastSign, boolean mayHaveServers) {
+      OptionalLong move,
+      boolean isReplacedByStandby,
+      long lastSign,
+      boolean mayHaveServers,
+      long lastOrder,
+      int format) {
     /** It may miss. */
     public static Standing in(ReadView view) {
-      var _ = StoredFormat.check(view);
+      int format = StoredFormat.check(view).orElse(Release.CURRENT.newestFormat());
       Membership membership = view.get(view.tables().expiry().membership());
       return new Standing(
           Failover.movedBy(view),
           Failover.stoppedFor(view).isPresent(),
           ServerLookout.lastSign(membership),
-          !membership.ticks().isEmpty() || !Roster.in(view).entries().isEmpty());
+          !membership.ticks().isEmpty() || !Roster.in(view).entries().isEmpty(),
+          view.get(RuleTable.lastOrder()),
+          format);
+    }
+
+    /** Rises whenever a server runs, or an operator gives an order. */
+    public long activity() {
+      return lastSign + lastOrder;
     }
 
     public boolean isStopped() {
@@ -68,6 +82,10 @@ public final class Move {
         Standing::in,
         (seen, into) -> {
           seen.requireNoStandbyServes();
+          if (seen.format < Release.FORMAT_0_4 && seen.mayHaveServers) {
+            throw new TransferFailure(
+                "a server has not drained, and one of 0.3 would serve on a stopped store: start it, and stop it with SIGTERM");
+          }
           if (!seen.move.equals(OptionalLong.of(id))) {
             wasOpen.set(seen.move.isEmpty());
             Failover.stopForMove(id, into);

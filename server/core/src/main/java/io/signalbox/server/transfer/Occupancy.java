@@ -5,6 +5,7 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.ExpiryIndex;
+import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
@@ -75,6 +76,7 @@ public record Occupancy(
     tables.importLock().dependOn(into);
     ChangeStream.turnOff(into);
     tables.quotas().forget(into);
+    Failover.forgetLosses(into);
     tables.importLock().emptyAndLock(loader, zxid, into);
   }
 

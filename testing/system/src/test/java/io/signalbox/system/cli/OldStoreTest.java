@@ -53,6 +53,7 @@ class OldStoreTest {
     old.pause("server-1");
     Launcher.run("backup", "--planned-move", "--dir", old.directory(), file).orThrow();
     checkThatTheServerEndsAsItWakes();
+    checkRefused(Launcher.run("backup", "--dir", old.directory(), file), "for the planned move");
 
     try (LocalCluster next = LocalCluster.up(directory.resolve("new"), 1, 1)) {
       old.kill("store-1");
@@ -77,6 +78,17 @@ class OldStoreTest {
       checkThatTheServerEndsAsItWakes();
       Launcher.run("backup", "--dir", next.directory(), hourly).orThrow();
     }
+  }
+
+  @Test
+  void anotherStoreAtTheOldAddressProvesNothing() {
+    old.kill("server-1");
+    Launcher.run("backup", "--dir", old.directory(), file).orThrow();
+    old.kill("store-1");
+    old.wipe("store-1");
+    old.start("store-1");
+
+    checkRefused(move(old), "may only be paused");
   }
 
   @Test
