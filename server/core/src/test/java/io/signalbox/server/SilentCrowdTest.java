@@ -193,6 +193,21 @@ class SilentCrowdTest {
     assertThat(client.reply(lock).error()).isEqualTo(ErrorCode.OK);
   }
 
+  /** Like kazoo it would ping only once it hears nothing, and it has 10 s of replies to read. */
+  @ParameterizedTest
+  @ValueSource(ints = {4000, 6000, 10_000})
+  void anOwnersHangUpDoesNotWaitBehindItsUnreadReplies(int timeoutMillis) {
+    Client holder = holders(1, timeoutMillis).getFirst();
+    holder.xids = 0;
+    holder.must(create("/data", new byte[20_000], PERSISTENT));
+    holder.throttleReplies(25_000);
+    IntStream.range(0, 100).forEach(_ -> holder.send(get("/data", false)));
+    rig.await(() -> !holder.isConnected());
+    rig.runFor(ofSeconds(1));
+
+    assertThat(holder.connect(1)).isTrue();
+  }
+
   private void assertOwnsNoLockFor(Client client, Duration time) {
     assertThat(observer.call(exists(lockOf(client), true)).error()).isEqualTo(ErrorCode.NO_NODE);
     rig.runFor(time);

@@ -40,6 +40,7 @@ final class SimulatedLink implements Link {
   private boolean peerClosed;
   private boolean hasEndedOutput;
   private boolean hasLargeBuffer;
+  private boolean resetsAtClose;
   private boolean closed;
 
   SimulatedLink(Simulation simulation, SimulatedNetwork network, Address local) {
@@ -101,6 +102,17 @@ final class SimulatedLink implements Link {
     if (loop != null) {
       loop.execute(() -> Optional.ofNullable(receiver).ifPresent(Receiver::onClosed));
     }
+  }
+
+  @Override
+  public void resetAtClose() {
+    resetsAtClose = true;
+  }
+
+  @Override
+  public void abort() {
+    inFlight.removeIf(packet -> resetsAtClose && packet.kind() == Kind.FRAME);
+    close();
   }
 
   @Override
