@@ -13,6 +13,9 @@ A planned move carries an embargo that is running. ZooKeeper has none, so an exp
 
 We did not count the backup's age against the wait: the cluster may have served until a moment ago. Nor does a backup that saw no server excuse it, since servers may have run afterwards.
 
+**What models found in this fix.** Servers of 0.3 know no embargo, so on the way back there the command now waits. And a restored place in a lock's queue gave two holders: Curator gave its session up, found its old node, and acquired with it just before it expired.
+So a restore after a loss leaves sequential ephemerals out, and the embargo covers their holders. We keep the others, whose absence would tell clients that a live member is dead. `WithoutClientsTest` has that.
+
 **The cost.** No lock can be taken for 40 s after a restore, unless the operator gives `--down-for`.
 
 **Tests.** `RecoveryTest.locksWaitForTheLostClustersLongestTimeout`, `BackupAndRestoreTest.noOldSessionResumesAndNoLockIsGivenWhileALostOneMayBeTrusted`.

@@ -16,7 +16,7 @@ To end only sessions with watches would spare a few, but one that had expired in
 **The cost.** A restore without `--planned-move` ends the sessions of clients that had lost nothing. An export soon after an eviction takes up to a timeout longer.
 
 **What a model found in this fix.** A backup did not heed that marker, so a planned move revived the sessions: it now gives them such a password. A store whose servers had drained has no tick to date it, so two set-backs gave the same names: it now goes by the newest node, and by the notes.
-And in the format of 0.4 a set-back skipped no names: it now raises the counters. A load also clears the markers that a loss has left.
+And in the format of 0.4 a set-back skipped no names: it now raises the counters. A server that was only paused served on: the format is now marked anew, which ends it. A load also clears the markers that a loss has left.
 
 ## Still open
 

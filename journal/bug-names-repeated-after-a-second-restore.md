@@ -24,6 +24,7 @@ An hour of slack for recoveries: three quick restores would lift a tree over its
 Two restores that share no directory, account or machine. The second has the same file, the same empty store and the same clock whether or not the first took place. So it must refuse always, which a first restore may not, or skip enough for any earlier one.
 [Ten digits are too few for that](a-tree-has-a-name.md#why-no-floor-from-the-time-will-do), and nothing bounds an `--above`. Only something that outlives the lost cluster can link them, and clients come too late.
 The same holds for a restore of an earlier backup after `force-rejoin`, unless `backup` has run in between: the servers begin that branch, and only a backup notes it.
+Nor does any note help if a store was set back to before its first backup, since its tree then gets another name.
 Data versions are still given out again after a restore.
 
 **Tests.** `RecoveryTest`, in which `aRestoreClearsOneWithWhichItSharesNothing` is expected to fail; `AncestryTest`; `BackupFormatTest`; `FoundationDbNeighbourTest`.

@@ -19,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -148,19 +147,7 @@ public final class ExportCommand implements Runnable {
     long endNanos =
         startNanos + Math.max(read.embargo.toNanos(), export.trustInOmittedLocks().toNanos());
     if (!isRehearsal) {
-      waitUntil(endNanos, report);
-    }
-  }
-
-  private static void waitUntil(long endNanos, Report report) {
-    Duration left = Duration.ofNanos(endNanos - System.nanoTime());
-    if (left.isPositive()) {
-      report.say(
-          "Waiting for %d s, since a client may still trust a lock that the export lacks"
-              .formatted(left.toSeconds()));
-    }
-    while (endNanos - System.nanoTime() > 0) {
-      LockSupport.parkNanos(endNanos - System.nanoTime());
+      Recovery.waitOut(Duration.ofNanos(endNanos - System.nanoTime()), report);
     }
   }
 

@@ -20,6 +20,8 @@ import io.signalbox.server.transfer.Branching;
 import io.signalbox.server.transfer.Item;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Branches of a tree's history, and what begins with one. */
@@ -122,6 +124,29 @@ class AncestryTest {
 
     assertThat(client.call(create("/jobs/", SEQUENTIAL)).path())
         .isGreaterThanOrEqualTo("/jobs/0004600000");
+  }
+
+  @Test
+  void aServerThatWasOnlyPausedDuringASetBackEnds() {
+    Rig rig = new Rig(1, 1);
+    Client old = rig.connect(0);
+    List<RuntimeException> thrown = new ArrayList<>();
+    rig.server(0).process().onThrow(thrown::add);
+    rig.server(0).cleaner().onThrow(thrown::add);
+    rig.server(0).pause();
+    Branching.afterSetBack(
+        ChangeStreamTest.blockingStore(rig, rig.clientLoop),
+        false,
+        40_000,
+        NOW,
+        (_, alone) -> alone);
+
+    int write = old.send(create("/late", PERSISTENT));
+    rig.server(0).resume();
+    rig.runFor(ofSeconds(3));
+
+    assertThat(old.hasReply(write)).isFalse();
+    assertThat(thrown).isNotEmpty();
   }
 
   /** Returns the server that it starts afterwards. */

@@ -15,8 +15,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -144,13 +146,13 @@ public final class Recovery {
   /** It reads the backup to its end. */
   public Plan plan(
       BackupReader backup, Path itsDirectory, Configuration configuration, Instant now) {
-    Instant lastWrite = lastWriteAmong(backup);
-    BackupNote note = backup.note().orElseGet(() -> guessNote(backup.zxid(), lastWrite, now));
+    Use use = Use.of(backup);
+    BackupNote note = backup.note().orElseGet(() -> guessNote(backup.zxid(), use.lastWrite, now));
     LastRestore.Places notes = notesOf(note.ancestry(), itsDirectory);
     return plan(
         backup.zxid(),
         note,
-        lastWrite,
+        use,
         backup.note().isPresent() ? notes : notes.forAnyTree(),
         configuration,
         now);
@@ -174,10 +176,21 @@ public final class Recovery {
         new MachineNotes(machine, ancestry.tree()));
   }
 
+  /** For a copy without sessions. */
   Plan plan(
       long zxid,
       BackupNote note,
       Instant lastWrite,
+      LastRestore.Places notes,
+      Configuration configuration,
+      Instant now) {
+    return plan(zxid, note, new Use(lastWrite, Duration.ZERO), notes, configuration, now);
+  }
+
+  private Plan plan(
+      long zxid,
+      BackupNote note,
+      Use use,
       LastRestore.Places notes,
       Configuration configuration,
       Instant now) {
@@ -186,8 +199,16 @@ public final class Recovery {
           note.longestTimeoutMillis() > 0
               ? Duration.ofMillis(note.longestTimeoutMillis())
               : configuration.get(ClientSettings.SESSION_MAX_TIMEOUT);
-      Leap leap = leapAfterLoss(zxid, note, lastWrite, notes, now);
-      return new Plan(zxid, zxid, note.ancestry(), false, leap, trust.minus(downFor), notes, now);
+      Leap leap = leapAfterLoss(zxid, note, use.lastWrite, notes, now);
+      return new Plan(
+          zxid,
+          zxid,
+          note.ancestry(),
+          false,
+          leap,
+          Collections.max(List.of(trust, use.longestTimeout)).minus(downFor),
+          notes,
+          now);
     } else if (aboveZxid != null || counterMargin != null || !downFor.isZero()) {
       throw new CommandFailure(
           "--planned-move raises nothing, so it takes no --above, --counter-margin or --down-for");
@@ -210,14 +231,34 @@ public final class Recovery {
     }
   }
 
-  static Instant lastWriteAmong(Iterator<Item> items) {
-    long newestMillis = 0;
-    while (items.hasNext()) {
-      if (items.next() instanceof Item.Node node) {
-        newestMillis = Math.max(newestMillis, node.mtime());
-      }
+  /** Takes the place of an embargo, for a service that knows none. */
+  public static void waitOut(Duration trust, Report report) {
+    long endNanos = System.nanoTime() + trust.toNanos();
+    if (trust.isPositive()) {
+      report.say(
+          "Waiting for %d s, since a client may still trust a lock that this copy lacks"
+              .formatted(trust.toSeconds()));
     }
-    return Instant.ofEpochMilli(newestMillis);
+    while (endNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(endNanos - System.nanoTime());
+    }
+  }
+
+  /** What a copy's items show of its clients. */
+  record Use(Instant lastWrite, Duration longestTimeout) {
+    static Use of(Iterator<Item> items) {
+      long newestMillis = 0;
+      int timeoutMillis = 0;
+      while (items.hasNext()) {
+        switch (items.next()) {
+          case Item.Node node -> newestMillis = Math.max(newestMillis, node.mtime());
+          case Item.Session session ->
+              timeoutMillis = Math.max(timeoutMillis, session.timeoutMillis());
+          case Item.Rules _ -> {}
+        }
+      }
+      return new Use(Instant.ofEpochMilli(newestMillis), Duration.ofMillis(timeoutMillis));
+    }
   }
 
   private Leap leapAfterLoss(

@@ -5,7 +5,6 @@ import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.store.StoreQuestion;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.NameOffsets;
-import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.transfer.BulkLoad;
@@ -14,13 +13,9 @@ import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Leap;
 import io.signalbox.server.transfer.TakenSeats;
 import io.signalbox.store.StoreOperator;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.StreamSupport;
 
 /**
  * The items of a lost tree, with which to fill an empty store.
@@ -39,12 +34,15 @@ record Refill(long zxid, Optional<Instant> date, Iterable<Item> items, TakenSeat
       Recovery.Plan plan = fit(intended, lastZxid, target.blocking().look(ReadView::version));
       int format = markFormat(target, configuration);
       NameOffsets kept = plan.ancestryIn(format).nameOffsets();
-      Iterable<Item> served = plan.isMove() ? items : withoutClients();
+      Iterable<Item> served = plan.isMove() ? items : new WithoutClients(items);
       // The inventory keeps the items' own zxid, by which sessions are judged.
       Inventory inventory = Inventory.of(zxid, new RaisedItems(served.iterator(), plan, kept));
       inventory.noteSeats(plan.isMove() ? seats : TakenSeats.NONE);
       inventory.noteAncestry(plan.ancestryIn(format));
-      inventory.noteEmbargo(Math.clamp(plan.embargo().toMillis(), 0, Integer.MAX_VALUE));
+      // Servers of 0.3 know no embargo.
+      Duration embargo = format < Release.FORMAT_0_4 ? Duration.ZERO : plan.embargo();
+      Recovery.waitOut(plan.embargo().minus(embargo), report);
+      inventory.noteEmbargo(Math.clamp(embargo.toMillis(), 0, Integer.MAX_VALUE));
       date.filter(Instant.now()::isAfter)
           .ifPresent(it -> inventory.noteSourceTime(it.toEpochMilli()));
       first.run();
@@ -54,12 +52,12 @@ record Refill(long zxid, Optional<Instant> date, Iterable<Item> items, TakenSeat
       if (!plan.isMove()) {
         raised.explain(report);
         report.say(
-            "Old sessions cannot resume. Their ephemerals stay until each one's timeout has run");
+            "Old sessions cannot resume. Their sequential ephemerals are left out, and the others stay for their timeouts");
       }
-      if (plan.embargo().isPositive()) {
+      if (embargo.isPositive()) {
         report.say(
             "Creates of ephemerals wait for about %d s, since a client may still trust a lock that was lost"
-                .formatted(plan.embargo().toSeconds()));
+                .formatted(embargo.toSeconds()));
       }
       return inventory;
     }
@@ -107,26 +105,5 @@ record Refill(long zxid, Optional<Instant> date, Iterable<Item> items, TakenSeat
                 + " machine, give this cluster's last zxid with --above")
             .formatted(reached));
     return plan.above(reached);
-  }
-
-  /**
-   * No client may resume its session after a loss. It may have heard of what was lost, if only by
-   * an event, or its session may have ended there.
-   */
-  private Iterable<Item> withoutClients() {
-    SecureRandom random = new SecureRandom();
-    Map<Long, byte[]> passwords = new HashMap<>();
-    return () ->
-        StreamSupport.stream(items.spliterator(), false)
-            .map(
-                item ->
-                    item instanceof Item.Session it
-                        ? new Item.Session(
-                            it.id(),
-                            it.live(),
-                            it.timeoutMillis(),
-                            passwords.computeIfAbsent(it.id(), _ -> Passwords.withheld(random)))
-                        : item)
-            .iterator();
   }
 }

@@ -144,7 +144,7 @@ public final class RestoreCommand implements Runnable {
             .plan(
                 known.zxid(),
                 note,
-                Recovery.lastWriteAmong(tree.items().iterator()),
+                Recovery.Use.of(tree.items().iterator()).lastWrite(),
                 recovery.notesOf(note.ancestry(), directory),
                 cluster.configuration(),
                 now)

@@ -105,7 +105,8 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
                   now,
                   (old, alone) -> clear.apply(old, isDated ? alone : alone.atLeast(byNodes)));
             });
-    if (store.look(StoredFormat::check).orElse(Release.FORMAT_0_5) < Release.FORMAT_0_5) {
+    int format = store.look(StoredFormat::check).orElse(Release.CURRENT.newestFormat());
+    if (format < Release.FORMAT_0_5) {
       paths.stream()
           .gather(Gatherers.windowFixed(NODES_AT_ONCE))
           .forEach(some -> branching.raiseCounters(some, store));
@@ -113,7 +114,13 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
     if (zxidsWentBack) {
       store.skipPast(branching.aboveZxid());
     }
-    store.transact(view -> view, (view, into) -> branching.write(view, maxTimeoutMillis, into));
+    store.transact(
+        view -> view,
+        (view, into) -> {
+          branching.write(view, maxTimeoutMillis, into);
+          // A new mark ends any server that was only paused.
+          StoredFormat.mark(format, into);
+        });
   }
 
   /** For a format without offsets. To do it twice only skips more names. */

@@ -1,0 +1,36 @@
+package io.signalbox.cli.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.server.schema.Lifespan;
+import io.signalbox.server.schema.Passwords;
+import io.signalbox.server.transfer.Item;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WithoutClientsTest {
+  @Test
+  void onlySequentialEphemeralsAreLeftOut() {
+    Item member = node("/member", 7, 0);
+    Item job = node("/job-0000000001", 0, 0);
+
+    assertThat(
+            new WithoutClients(
+                List.of(node("/", 0, 3), node("/lock-0000000002", 7, 0), member, job)))
+        .containsExactly(node("/", 0, 2), member, job);
+  }
+
+  @Test
+  void aSessionHasTheSameUntoldPasswordInEveryPass() {
+    var items = new WithoutClients(List.of(new Item.Session(7, true, 4000, new byte[16])));
+    byte[] password = ((Item.Session) items.iterator().next()).password();
+
+    assertThat(Passwords.isWithheld(password)).isTrue();
+    assertThat(((Item.Session) items.iterator().next()).password()).isEqualTo(password);
+  }
+
+  private static Item node(String path, long owner, int children) {
+    return new Item.Node(
+        path, null, List.of(), owner, Lifespan.UNLIMITED, 1, 1, 1, 1, 1, 0, 0, 3, children);
+  }
+}
