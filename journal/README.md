@@ -498,18 +498,19 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [Sessions aged in a paused load](bug-sessions-aged-in-a-paused-load.md)
 
 **Events**
+- [A close passed for a receipt of events](bug-a-close-passed-for-a-receipt.md)
 - [A drain dropped a list of watches](bug-a-drain-dropped-a-list-of-watches.md)
 - [A drain left a recipe of kazoo deaf](bug-a-drain-left-a-kazoo-recipe-deaf.md)
 - [A drain stopped kazoo in its login](bug-a-drain-stopped-kazoo-in-its-login.md)
 - [A guess ended a list of watches](bug-a-guess-ended-a-list-of-watches.md)
 - [A login behind the list of watches missed an event](bug-a-login-behind-the-list-missed-an-event.md)
 - [A long ACL passed for a lost event](bug-a-long-acl-passed-for-a-lost-event.md)
+- [Node.js was answered out of turn](bug-node-was-answered-out-of-turn.md)
 - [Sessions were served across a gap in their events](bug-sessions-were-served-across-a-gap.md)
 
 **Sessions and locks**
 - [A client was told "expired" before its nodes were gone](bug-a-client-was-told-expired-before-its-nodes-were-gone.md)
 - [A close behind a call was dropped](bug-a-close-behind-a-call-was-dropped.md)
-- [A close passed for a receipt of events](bug-a-close-passed-for-a-receipt.md)
 - [A paused client kept its lock during a batch](bug-a-paused-client-kept-its-lock-during-a-batch.md)
 - [A server kept clients that it could not keep alive](bug-a-server-kept-clients-that-it-could-not-keep-alive.md)
 - [A session outlived the history that its client had seen](bug-a-session-outlives-lost-history.md)
@@ -519,4 +520,3 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [One write with a long quota path stopped a server](bug-a-long-quota-path-stopped-a-server.md)
 - [A new quota did not count the writes just ahead of it](bug-a-new-quota-missed-its-own-transaction.md)
 - [A walk of the tree threw at a node that was being deleted](bug-a-walk-meets-half-a-node.md)
-- [Node.js was answered out of turn](bug-node-was-answered-out-of-turn.md)
