@@ -18,11 +18,13 @@ import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Branching;
 import io.signalbox.server.transfer.Item;
+import io.signalbox.server.transfer.Leap;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Branches of a tree's history, and what begins with one. */
 class AncestryTest {
@@ -147,6 +149,19 @@ class AncestryTest {
 
     assertThat(old.hasReply(write)).isFalse();
     assertThat(thrown).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A restore knows of a loss only by a note that names its tree",
+      withExceptions = AssertionError.class)
+  void aRestoreWithoutANoteClearsTheNamesThatALossHasSkipped() {
+    Rig rig = new Rig(1, 1);
+    rig.connect(0).must(create("/jobs", PERSISTENT));
+    String name = rig.connect(setBack(rig)).call(create("/jobs/", SEQUENTIAL)).path();
+
+    assertThat("/jobs/%010d".formatted(Leap.over(0, ofSeconds(60)).counterMargin()))
+        .isGreaterThan(name);
   }
 
   /** Returns the server that it starts afterwards. */
