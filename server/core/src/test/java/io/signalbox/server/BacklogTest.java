@@ -122,7 +122,17 @@ class BacklogTest {
       value = "It owns a lock, and cannot be told from a paused client",
       withExceptions = AssertionError.class)
   void aCClientWhichNeverPingsDuringABatchGetsAllOfIt() {
-    Client client = silentClient(10_000, FIRST_XID_OF_C);
+    assertThatACClientGetsItsBatch(10_000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Likewise", withExceptions = AssertionError.class)
+  void evenWithTheShortestTimeout() {
+    assertThatACClientGetsItsBatch(4000);
+  }
+
+  private void assertThatACClientGetsItsBatch(int timeoutMillis) {
+    Client client = silentClient(timeoutMillis, FIRST_XID_OF_C);
     Duration start = rig.now();
 
     assertThat(client.reply(sendLongBatch(client)).error()).isEqualTo(ErrorCode.OK);

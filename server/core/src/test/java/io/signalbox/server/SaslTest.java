@@ -30,6 +30,7 @@ import org.apache.zookeeper.proto.SetSASLResponse;
 import org.apache.zookeeper.proto.WhoAmIResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What no stock client would try. */
@@ -230,8 +231,9 @@ class SaslTest {
   }
 
   /** Its session could be due before it had timed out and come back. */
-  @Test
-  void butAJavaClientThatHasBeenConnectedBeforeIsSentOn() {
+  @ParameterizedTest
+  @CsvSource({"3, true", "4, false"})
+  void butAJavaClientThatHasBeenConnectedBeforeIsSentOn(int pauseSeconds, boolean isAnswered) {
     rig.startServer(settings);
     Client holder = new Client(rig, 30_000);
     holder.connect(0);
@@ -239,14 +241,14 @@ class SaslTest {
     holder.pinging = false;
     holder.connect(0);
     rig.server(0).pause();
-    holder.send(new Op(OpCode.SASL, new GetSASLRequest(new byte[0])));
-    // After a shorter pause it is answered.
-    rig.runFor(Duration.ofSeconds(4));
+    int login = holder.send(new Op(OpCode.SASL, new GetSASLRequest(new byte[0])));
+    rig.runFor(Duration.ofSeconds(pauseSeconds));
 
     rig.server(0).resume();
     rig.runFor(Duration.ofSeconds(6));
 
-    assertThat(holder.isConnected()).isFalse();
+    assertThat(holder.hasReply(login)).isEqualTo(isAnswered);
+    assertThat(holder.isConnected()).isEqualTo(isAnswered);
   }
 
   @Test

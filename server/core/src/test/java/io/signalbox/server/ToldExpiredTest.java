@@ -11,10 +11,12 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.server.schema.ExpiryIndex;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -79,6 +81,32 @@ class ToldExpiredTest extends WithOperator {
 
     rig.runFor(TIMEOUT);
     assertAreGone(rig);
+  }
+
+  /** The hang-up is all that tells an evicted holder in time, even if its heartbeats lag. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "700, false", "1300, false", "0, true", "1000, true", "1900, true"})
+  void yetItIsHungUpOnBeforeItsLockPassesOn(int afterMillis, boolean isBusy) {
+    Client holder = new Client(rig, 4000);
+    holder.connect(0);
+    holder.must(create("/lock", EPHEMERAL));
+    owner.must(exists("/lock", true));
+    Duration evicted = rig.now().plusMillis(afterMillis + 100);
+    String slice = "x" + Math.floorMod(holder.session, ExpiryIndex.SLICES) + "\\x00";
+    for (int i = 0; isBusy && i < 200; i++) {
+      rig.store.holdNext(
+          txn ->
+              rig.now().compareTo(evicted) <= 0
+                  && txn.mutations().stream()
+                      .anyMatch(it -> it.leastKey().toString().startsWith(slice)));
+      rig.clientLoop.schedule(ofMillis(20L * i), () -> holder.send(exists("/", false)));
+    }
+    rig.runFor(ofMillis(afterMillis));
+    controls.expire(holder.session, false);
+    rig.await(() -> !holder.isConnected());
+    rig.runFor(ofMillis(500));
+
+    assertThat(owner.events()).isEmpty();
   }
 
   @Test

@@ -229,6 +229,9 @@ class WatchTest {
 
   @Test
   void aPieceThatWaitsForTheLeaseIsNotTakenForSilence() {
+    // With a shorter timeout it would be sent on, since its heartbeats are stuck.
+    Client watcher = new Client(rig, 30_000);
+    watcher.connect(0);
     watcher.must(get("/a", true), get("/b", true));
     watcher.cut();
     writer.must(set("/a", "v"), set("/b", "v"));
@@ -238,7 +241,7 @@ class WatchTest {
     rig.runFor(ofSeconds(2));
 
     // A heartbeat that is held for long is sent again.
-    Duration end = rig.now().plusSeconds(3);
+    Duration end = rig.now().plusSeconds(7);
     String slice = "x" + Math.floorMod(watcher.session, ExpiryIndex.SLICES) + "\\x00";
     Predicate<Transaction> isHeld =
         txn ->
@@ -247,8 +250,7 @@ class WatchTest {
     var held = IntStream.range(0, 100).mapToObj(_ -> rig.store.holdNext(isHeld)).toList();
     watcher.send(watcher.setWatches(List.of("/b"), NONE, NONE));
     int last = watcher.send(watcher.setWatches(List.of("/a"), NONE, NONE));
-    // Nearly as long as a server keeps a client whose heartbeats are stuck.
-    rig.runFor(ofSeconds(3));
+    rig.runFor(ofSeconds(7));
     assertThat(watcher.hasReply(last - 1)).isFalse();
     held.stream().filter(ModelStore.Hold::hasCaught).forEach(ModelStore.Hold::release);
     // By now its pieces are too old to show that it is alive.

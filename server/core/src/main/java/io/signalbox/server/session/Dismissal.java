@@ -22,12 +22,18 @@ final class Dismissal {
   /** A server that has lost the store must not keep a live client waiting. */
   private static final long MAX_READ_NANOS = SECONDS.toNanos(1);
 
+  /** In any case it comes this long before the session's locks can pass on. */
+  private static final long WARNING_NANOS = SECONDS.toNanos(1);
+
   private Dismissal() {}
 
   static void begin(StoreContext context, Connection connection) {
     Liveness liveness = connection.liveness();
     long nowNanos = connection.nowNanos();
-    long hangUpNanos = liveness.heardNanos() + CLEANUP_NANOS;
+    long latestNanos =
+        liveness.dateNanos() + Deadlines.lifetime(liveness.timeoutMillis()) - WARNING_NANOS;
+    long hangUpNanos =
+        latestNanos + Math.min(0, liveness.heardNanos() + CLEANUP_NANOS - latestNanos);
     if (liveness.isDismissed()) {
       return;
     }
