@@ -53,6 +53,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator's questions, across three servers. */
 class InspectorTest {
@@ -120,6 +121,16 @@ class InspectorTest {
     assertThat(answer(() -> inspector.lock(STRANGER, "/controller")).contenders())
         .extracting(Answers.Contender::holds, Answers.Contender::session)
         .containsExactly(tuple(true, Optional.of(id(first))));
+  }
+
+  @Test
+  @ExpectedToFail("Only numbered children count, and kazoo's leases have no number.")
+  void aHeldSemaphoreIsNotFree() {
+    first.must(create("/semaphore", PERSISTENT), create("/semaphore/lease", EPHEMERAL));
+
+    var lock = ask(() -> inspector.lock(STRANGER, "/semaphore"));
+
+    assertThat(lock.isCompletedExceptionally() || !lock.join().contenders().isEmpty()).isTrue();
   }
 
   @Test

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What operators' tools see of a running cluster. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -56,6 +57,13 @@ class MonitoringTest {
   void stopCluster() throws InterruptedException {
     client.close();
     cluster.close();
+  }
+
+  /** Telegraf drops the whole scrape at any other. */
+  @Test
+  @ExpectedToFail("Signalbox's own keys begin with its name.")
+  void everyKeyOfMntrHasZooKeepersPrefix() throws Exception {
+    assertThat(probes.monitor(1).keySet()).allMatch(key -> key.startsWith("zk_"));
   }
 
   @Test

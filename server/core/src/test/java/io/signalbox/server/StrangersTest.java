@@ -1,0 +1,126 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.EPHEMERAL;
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.delete;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.multi;
+import static io.signalbox.server.Client.set;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.signalbox.protocol.ErrorCode;
+import io.signalbox.server.auth.ZooKeeperPasswords;
+import io.signalbox.server.schema.ItemId;
+import io.signalbox.server.transfer.Item;
+import io.signalbox.wireclient.Op;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** No client can take another's session, rights or share of a server. */
+class StrangersTest extends WithOperator {
+  private final Client client = rig.connect(0);
+
+  @Test
+  @ExpectedToFail("A multi's events are built whole, and measured afterwards.")
+  void aMultiIsRefusedBeforeItsEventsTakeHundredsOfMegabytes() {
+    client.must(create("/a", PERSISTENT));
+    IntStream.range(0, 24)
+        .forEach(i -> rig.connect(1).must(Client.addWatch(i < 16 ? "/a" : "/", i >= 8)));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(bytesAllocatedToRefuse(multi(Client.times(40_000, _ -> set("/a", "")))))
+        .isLessThan(200L << 20);
+  }
+
+  @Test
+  @ExpectedToFail("Each step walks the subtree anew.")
+  void aRefusedMultiOfHardLimitsWalksTheirSubtreeOnce() {
+    client.must(create("/d", PERSISTENT));
+    client.must(Client.times(2100, i -> create("/d/" + i, PERSISTENT)));
+    var step = set("/zookeeper/quota/d/zookeeper_limits", "countHardLimit=1");
+    long once = bytesAllocatedToRefuse(multi(step));
+
+    assertThat(bytesAllocatedToRefuse(multi(Client.times(200, _ -> step))))
+        .isLessThan(5 * once + (10 << 20));
+  }
+
+  @Test
+  @ExpectedToFail("An imported session's password follows from its id for good.")
+  void anImportedSessionThatHasResumedCannotBeTakenByItsId() {
+    client.must(create("/lock", EPHEMERAL));
+    Copy copy = new Copy(rig).finish();
+    byte[] derived = ZooKeeperPasswords.of(client.session);
+    copy.items.put(
+        new ItemId.Session(client.session),
+        new Item.Session(client.session, true, 10_000, derived));
+    Rig imported = rig.neighbour();
+    copy.load(imported).join();
+    Client owner = new Client(imported, 10_000);
+    Client stranger = new Client(imported, 10_000);
+    for (Client each : List.of(owner, stranger)) {
+      each.session = client.session;
+      each.password = derived;
+    }
+    owner.connect(0);
+    assertThat(owner.connect(0)).as("with its new password").isTrue();
+
+    assertThat(stranger.connect(0)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("A limit goes by the user's name, whatever the password.")
+  void aWrongPasswordDoesNotUseUpAUsersLimit() {
+    client.must(Client.auth("digest", "ann:right"));
+    limit(user("digest:ann"), 0, 0, 0, 2);
+    rig.connect(1).send(Client.auth("digest", "ann:wrong"));
+    rig.runFor(ofSeconds(1));
+
+    Client ann = rig.connect(2);
+    ann.send(Client.auth("digest", "ann:right"));
+    int read = ann.send(exists("/", false));
+    rig.runFor(ofSeconds(1));
+    assertThat(ann.hasReply(read)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("A server does not read so far ahead.")
+  void aReleaseBehindThousandsOfLimitedCallsFreesTheLock() {
+    client.must(create("/team", PERSISTENT), create("/lock", EPHEMERAL));
+    limit(path("/team"), 1, 0, 0, 0);
+    IntStream.range(0, 5000).forEach(_ -> client.send(set("/team", "v".repeat(100))));
+    client.send(delete("/lock"));
+    rig.runFor(ofSeconds(2));
+
+    assertThat(rig.connect(1).outcomes(exists("/lock", false))).containsExactly(ErrorCode.NO_NODE);
+  }
+
+  @Test
+  @ExpectedToFail("Writers that do not see each other each find room.")
+  void concurrentWritersDoNotPassAHardQuota() {
+    client.must(create("/q", PERSISTENT));
+    client.must(QuotaTest.quotaOn("/q", "countHardLimit=300"));
+    List<Client> writers = IntStream.range(0, 30).mapToObj(i -> rig.connect(i % 3)).toList();
+    rig.runFor(ofSeconds(5));
+    for (int i = 0; i < 40; i++) {
+      for (Client writer : writers) {
+        writer.send(create("/q/" + writer.session + "-" + i, PERSISTENT));
+      }
+    }
+    rig.runFor(ofSeconds(5));
+
+    assertThat(client.call(exists("/q", false)).stat().getNumChildren()).isLessThan(300);
+  }
+
+  private long bytesAllocatedToRefuse(Op request) {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+    client.call(request);
+    return threads.getCurrentThreadAllocatedBytes() - before;
+  }
+}
