@@ -22,7 +22,7 @@
 An owner's replies stop when its lease ends. kazoo and Node.js then ping, and go on. A client whose xids look like C's will not, and is hung up on at once, with 2T/3 left to come back. Any other gets T/3 in which to ping.
 
 **A bug of the fix.** A model that tried to break it gave kazoo a batch of reads over 300 kB/s, with T = 6 s. It was still reading, so it did not ping, and the hang-up waited behind megabytes until its session had expired.
-So the kernel now keeps only 256 kB for such a client from the start of its batch, and the hang-up is a reset if anything is untaken. What the client's own socket or a proxy holds is beyond a server's reach.
+So the kernel now keeps only 256 kB for such a client from the start of its batch, and the hang-up is a reset if anything is untaken. Node.js still gets an orderly close: after a reset it kept the torn frame, and did not come back. What the client's own socket or a proxy holds is beyond a server's reach.
 
 **Cost.** A live C client that owns or creates an ephemeral loses its connection if a batch takes over T/3 + 1.5 s. Its remaining calls end with `CONNECTIONLOSS`, and it keeps its session and its locks. ZooKeeper answers them all, and keeps a paused client's lock meanwhile.
 The stock client, with 10,000 calls and T = 10 s, got 768 answers, was hung up on after 4.95 s, and was back with its lock 32 ms later.

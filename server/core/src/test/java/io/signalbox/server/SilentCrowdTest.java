@@ -208,6 +208,20 @@ class SilentCrowdTest {
     assertThat(holder.connect(1)).isTrue();
   }
 
+  /** Node.js keeps a torn frame for its next connection, and never gets past that handshake. */
+  @Test
+  void butOneThatMayBeNodeGetsAllThatWasSent() {
+    Client holder = new Client(rig, 10_000);
+    holder.likeGo = true;
+    takeLock(holder).must(create("/data", new byte[300_000], PERSISTENT));
+    holder.throttleReplies(40_000);
+    int first = holder.send(get("/data", false));
+    sendBatch(holder, 600);
+    rig.await(() -> !holder.isConnected());
+
+    assertThat(holder.hasReply(first)).isTrue();
+  }
+
   private void assertOwnsNoLockFor(Client client, Duration time) {
     assertThat(observer.call(exists(lockOf(client), true)).error()).isEqualTo(ErrorCode.NO_NODE);
     rig.runFor(time);
