@@ -288,6 +288,14 @@ class InheritedTtlTest {
     checkGoesAfterItsChild(Duration.ZERO);
   }
 
+  @Test
+  void oneThatWasLoadedInTheOldFormatGoesTwoMinutesAfterThat() {
+    rig = Rig.ofOldFormat(0);
+    loadWithAChild(ofSeconds(130));
+    clearTheNoteOfTheLoadsEnd();
+    checkGoesAfterItsChild(ofSeconds(118));
+  }
+
   private void clearTheNoteOfTheLoadsEnd() {
     var noNote = Transaction.blind(List.of(new Mutation.Clear(new Key("g\0b".getBytes(UTF_8)))));
     rig.<Outcome>ask(done -> rig.store.connect(rig.clientLoop).commit(noNote, done));

@@ -58,6 +58,7 @@ class ForceAfterRandomLossesTest {
     }
     story.write(random.nextInt(60));
     cluster.crash();
+    story.endClient();
     IntStream.range(0, nodes).forEach(this::harm);
 
     if (!forceUntilItServes()) {

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that were given up by force stay so, even if the node that has them is not wiped. */
@@ -109,9 +110,13 @@ class ForcedSkipTest {
     assertAllAnswerAlike(story, 2);
   }
 
+  static IntStream momentsAfterAForce() {
+    return IntStream.range(0, 40).map(step -> step * 50);
+  }
+
   /** Only the follower hears it, and takes the writes from it as the leader gives them up. */
   @ParameterizedTest
-  @ValueSource(ints = {1200, 1250, 1300, 1350, 1400, 1450, 1500})
+  @MethodSource("momentsAfterAForce")
   void aNodeThatReturnsInTheMomentOfTheForceSplitsNoReplicas(int millis) {
     Story story = new Story(3, Story.NO_CHECKPOINTS);
     SimulatedCluster cluster = story.cluster;

@@ -61,7 +61,7 @@ class UpgradeTest extends PromisesUnderFaults {
     Path patch = Path.of("src/test/resources/next-release.patch").toAbsolutePath();
     var build = new ProcessBuilder("bash", "-c", BUILD_NEXT_RELEASE, "-", "" + home, "" + patch);
     assertThat(Programs.run(build.directory(Path.of("../..").toFile())))
-        .contains("signalbox 0.5.0");
+        .contains("signalbox 0.6.0");
     return home.resolve("bin/signalbox");
   }
 
