@@ -164,6 +164,21 @@ class AncestryTest {
         .isGreaterThan(name);
   }
 
+  @Test
+  void aTreeThatWasNeverCopiedGetsOneNameWheneverItIsSetBack() {
+    Rig rig = new Rig(1, 1);
+    rig.runFor(ofSeconds(1));
+    rig.server(0).kill();
+    rig.runFor(ofSeconds(1));
+    BlockingStore store = ChangeStreamTest.blockingStore(rig, rig.clientLoop);
+    long kept = store.look(ReadView::version);
+
+    Branching first = store.look(view -> Branching.afterLoss(view, kept, NOW));
+    Branching second = store.look(view -> Branching.afterLoss(view, kept, NOW.plusSeconds(60)));
+
+    assertThat(second.ancestry().tree()).isEqualTo(first.ancestry().tree());
+  }
+
   /** Returns the server that it starts afterwards. */
   private static int setBack(Rig rig) {
     rig.server(0).kill();

@@ -44,7 +44,7 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
 
   private static Branching afterLoss(
       ReadView view, long keptZxid, Instant now, BiFunction<Ancestry, Leap, Leap> widen) {
-    Ancestry old = view.get(Ancestry.stored()).orElseGet(() -> Ancestry.first(keptZxid, now));
+
     long keptMillis =
         view.get(view.tables().expiry().membership()).ticks().stream()
             .filter(tick -> tick.versionstamp() <= keptZxid)
@@ -52,6 +52,11 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
             .max()
             .orElse(now.toEpochMilli());
 
+    // A tree that has no name yet must get the same one each time that it is set back to here.
+    long tree = Ancestry.ofYear(0, keptZxid, Instant.ofEpochMilli(keptMillis)).tree();
+    Ancestry old =
+        view.get(Ancestry.stored())
+            .orElseGet(() -> new Ancestry(tree, 0, Ancestry.first(keptZxid, now).year(), 0));
     Duration lost = Duration.ofMillis(Math.max(0, now.toEpochMilli() - keptMillis));
     long ceiling = old.covering(keptZxid, now).ceilingAt(now);
     // An hour more, since a server that ticks on leaves no sign of when the history ends.
