@@ -17,14 +17,14 @@
 | `SaslTest.butAJavaClient…` | A pause of 3 s. Only a comment said that it is now answered. | Assert that answer. | Done. |
 | `BacklogTest.aCClientWhichNeverPings…` | T = 4 s. | Bring the case back. | Done, and expected to fail. |
 | `EvictionTest`, `TenantsTest` | That an evicted holder is hung up on in 0.1 s, and is `LOST` before its lock passes on. Now it is 4.1 s and `SUSPENDED`. | Nothing: the old order [gave a lock two holders](bug-a-client-was-told-expired-before-its-nodes-were-gone.md). But check at the least T, and at many moments, that the hang-up comes first. | Done. One of six cases failed, so the hang-up now comes at least 1 s before the session can expire. |
-| `InheritedTtlTest.soDoesOneThatWasLoaded…` | That the node goes at all. Only a test that is expected to fail was left. | Keep the bound of two minutes beside it. | Open. |
+| `InheritedTtlTest.soDoesOneThatWasLoaded…` | That the node goes at all. Only a test that is expected to fail was left. | Keep the bound of two minutes beside it. | Done. |
 
 ## No weaker, but in doubt
 
 | Test | The doubt | What settles it | Outcome |
 |---|---|---|---|
 | `EventRetentionTest.theNewestEvents…`, `behindALongReply…` | After a move, the first demands that a session is served with at most 299 of its 1,103 events, though there is no proxy. The guide no longer admits that loss. The second accepts 50 of 500. | Demand all events, or an expiry. | Open. |
-| `ForcedSkipTest.aNodeThatReturnsInTheMoment…` | It aims at a race 1.2 to 1.5 s after a force whose timing has changed, and passes if it misses. | Try more moments, or assert that both outcomes occur. | Open. |
+| `ForcedSkipTest.aNodeThatReturnsInTheMoment…` | It aims at a race 1.2 to 1.5 s after a force whose timing has changed, and passes if it misses. | Try more moments, or assert that both outcomes occur. | It tries every 50 ms of the first 2 s. |
 
 ## Weaker by the owner's order
 

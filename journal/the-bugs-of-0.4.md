@@ -20,6 +20,32 @@ Each bug that is fixed has [an entry of its own](README.md#the-bugs-of-version-0
 Another model then tried what the first had left out: lost power with torn writes, damaged files, cut zones, 15 joins, 9 removals and 6 changes of the copies. Over 229,000 writes, 610,160 replies and 1.3 million events showed no loss and no wrong reply.
 It found [a quota that miscounted](bug-a-new-quota-missed-its-own-transaction.md), and four of the store's faults below.
 
+## Attempts to break the fixes
+
+| Fixes | What a new model found |
+|---|---|
+| Backups, restores and moves | Seven faults. In the worst, a planned move skipped its checks when another store answered at the old one's address, and two clusters gave out one lock. |
+| Sessions | Five faults, two of them new: kazoo lost sessions in an outage beside a dead server, and in a batch that it read slowly. |
+| The standby, the archive and undo | It only read them, and ran nothing. Its leads are below. |
+| The store, the import, quotas and containers | None has tried yet. |
+
+Each fix's entry says which of those are mended.
+
+The released 0.4's own `chaos` took a cluster forward, back, forward again and through the confirmation, with the fixes as they were before those attempts. Every promise held over 631,589 requests and 31 faults, in one run on crowded cores. What the fixes cost in speed has not been measured.
+
+**Leads,** from reading only:
+
+- An undo may bring back a consumed job, if that was set after the moment and made again with its latest data. It may also bring back a lease that was made again and has ended.
+- `standby --off` on an old primary may take back the stop of a `promote` that was killed, after a forced one has made the standby serve.
+
+**Left over from the fixes,** with no test yet:
+
+- After a server's crash, Go or Node.js that sends no list of watches for T can get an event for a watch that it never had: that of a `getData` which found no node. That is new, and comes from firing unlisted watches in place of letting a reply pass them. It was seen once.
+- A forced promotion allows for 4.6 million names in a storm of creates that begins after the link is cut.
+- A wrong clock that the archiver shares with a server still spoils the archive's times.
+- A second `restore --overwrite` undoes what clients have set since the first, and the runbook's copy from a backup starts counters again.
+- On FoundationDB, a true neighbour that arrives after the standby still blocks its promotion.
+
 ## Not reached
 
 No fix has been tried for these. Each was shown on real processes, unless it says "by reading". The causes are from reading.
