@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.gson.JsonObject;
+import io.signalbox.bench.run.Workload;
 import io.signalbox.protocol.OpCode;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -247,11 +248,11 @@ class HonestServiceTest {
   }
 
   @Test
-  void anExpiryIsCountedAndFailsTheTarget() {
+  void anExpiryIsCountedAndFailsTheRun() {
     AtomicInteger sets = new AtomicInteger();
 
     Rig.Result result =
-        passes(
+        rig.run(
             Rig.SMALL_FLEET,
             () ->
                 new Relay() {
@@ -266,6 +267,10 @@ class HonestServiceTest {
                   }
                 });
 
+    assertThat(result.status()).isEqualTo(Workload.WRONG_ANSWER_STATUS);
+    assertThat(result.json().getAsJsonObject("counts").keySet())
+        .filteredOn(name -> name.startsWith("wrong: "))
+        .containsExactly("wrong: live session");
     assertThat(result.count("sessions expired")).isOne();
     assertThat(result.stage(0).get("withinTarget").getAsBoolean()).isFalse();
   }

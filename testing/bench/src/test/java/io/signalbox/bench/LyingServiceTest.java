@@ -245,6 +245,22 @@ class LyingServiceTest {
             });
   }
 
+  /** Clients are told of a timeout that is six seconds shorter than the real one. */
+  @Test
+  void aCleanupThatIsASecondLate() {
+    caught(
+        "prompt-cleanup",
+        "rack-loss --sessions 4 --watchers 4 --bystanders 4 --bystander-rate 100 --timeout-ms 10000",
+        () ->
+            new Relay() {
+              @Override
+              void onHandshakeReply(ByteBuffer frame) {
+                client.send(
+                    frame.putInt(Integer.BYTES, Math.min(frame.getInt(Integer.BYTES), 4000)));
+              }
+            });
+  }
+
   private void caught(String rule, String arguments, Supplier<Relay> liars) {
     Rig.Result result = rig.run(arguments, liars);
 

@@ -1,13 +1,18 @@
 package io.signalbox.bench.stress;
 
 import io.signalbox.bench.report.Tally;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
  * Times each deletion from its owner's last heartbeat plus the timeout. The heartbeat is taken to
  * be when it was sent and the deletion when its event arrived, so one that looks early surely was.
+ * One that looks late was late for the client that waited for it.
  */
 final class ExpiryReferee implements Consumer<Tally> {
+  /** What <i>prompt-cleanup</i> allows after the timeout. */
+  static final int PROMISED_SECONDS = 5;
+
   static final String LATENCY = "deletion after timeout";
   static final String EARLY = "deletions before timeout";
 
@@ -44,6 +49,11 @@ final class ExpiryReferee implements Consumer<Tally> {
         tally.count(EARLY);
         tally.wrong(
             "no-early-expiry", "a node of session " + deletions[row] + " went before its timeout");
+      } else if (afterNanos > TimeUnit.SECONDS.toNanos(PROMISED_SECONDS)) {
+        tally.wrong(
+            "prompt-cleanup",
+            "a node of session %d went %d ms after its timeout"
+                .formatted(deletions[row], TimeUnit.NANOSECONDS.toMillis(afterNanos)));
       }
     }
   }

@@ -28,8 +28,6 @@ import picocli.CommandLine.Option;
     name = "rack-loss",
     description = "Thousands of sessions with ephemerals fall silent at once.")
 public final class RackLossCommand extends Workload {
-  /** What <i>prompt-cleanup</i> allows, and so the least time for which bystanders are measured. */
-  private static final int PROMISED_SECONDS = 5;
 
   /** A node that is still there this long after the timeout is taken to be there for good. */
   private static final int MAX_SECONDS = 120;
@@ -94,7 +92,8 @@ public final class RackLossCommand extends Workload {
     run.measure(
         stage,
         second ->
-            second >= MAX_SECONDS || (second >= PROMISED_SECONDS && deleted(run).count() >= total));
+            second >= MAX_SECONDS
+                || (second >= ExpiryReferee.PROMISED_SECONDS && deleted(run).count() >= total));
 
     long missing = total - deleted(run).count();
     if (missing > 0) {
