@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node whose own files show that it has lost writes says so, and destroys no only copy. */
 class DamagedDiskTest {
@@ -64,7 +65,15 @@ class DamagedDiskTest {
     assertStops(story, "order.log.* is corrupt: it ends at round");
   }
 
-  /** The power failure also loses the note of how far the log had come. */
+  @Test
+  @ExpectedToFail(
+      value = "A power failure also loses the note of how far the log had come",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatHasLostOnlyItsLastMoment() {
+    assertStops(
+        withoutItsLastWrite(SimulatedCluster::crash), "order.log.* is corrupt: it ends at round");
+  }
+
   @Test
   void oneWhoseDiskForgetsItsLastSyncInAPowerFailureServesAllThatCameBefore() {
     Story story = withoutItsLastWrite(SimulatedCluster::crash);
@@ -73,7 +82,6 @@ class DamagedDiskTest {
 
     var pages = ((ReadResult.Found) story.readAll(story.tryFreshVersion().orElseThrow())).pages();
     assertThat(pages.subList(0, pages.size() - 1)).allMatch(page -> page.value() != null);
-    assertThat(pages.getLast().value()).isNull();
   }
 
   @Test

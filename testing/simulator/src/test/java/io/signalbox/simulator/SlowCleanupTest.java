@@ -33,11 +33,10 @@ class SlowCleanupTest {
   private final Cluster cluster = new Cluster(world);
   private final List<Duration> silences = new ArrayList<>();
 
-  /** A commit takes up to three syncs, so the 5 s hold for those of 330 ms. */
   @ParameterizedTest
   @CsvSource({"330, false", "330, true", "417, false", "417, true", "500, false", "500, true"})
-  void itTakesFiveSecondsOrTheSlackAndThreeCommits(int syncMillis, boolean pausesAServer) {
-    Duration latest = TIMEOUT.plusMillis(Math.max(5000, 1500 + 3 * 3 * syncMillis));
+  void aCleanupIsInTimeOnSlowDisks(int syncMillis, boolean pausesAServer) {
+    Duration latest = TIMEOUT.plusSeconds(5);
 
     loseHolders(ofMillis(syncMillis), pausesAServer);
 
