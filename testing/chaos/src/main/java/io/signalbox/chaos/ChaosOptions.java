@@ -69,9 +69,11 @@ final class ChaosOptions {
 
   @Option(
       names = "--undisturbed",
+      arity = "0..1",
+      fallbackValue = "true",
       description =
-          "Nothing else uses this machine, so a stall that no fault explains excuses nothing.")
-  boolean isUndisturbed;
+          "A stall that no fault explains excuses nothing. Give =false on a busy machine.")
+  boolean isUndisturbed = true;
 
   @Option(names = "--tls", description = "Nodes use TLS between themselves.")
   boolean withTls;

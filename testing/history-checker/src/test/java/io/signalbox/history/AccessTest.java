@@ -10,7 +10,9 @@ import io.signalbox.history.Script.Peer;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.EventType;
 import io.signalbox.protocol.OpCode;
+import java.time.Duration;
 import java.util.function.BiConsumer;
+import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.Test;
 
 class AccessTest {
@@ -72,6 +74,29 @@ class AccessTest {
   @Test
   void aStrangerIsToldOfAChange() {
     assertCaught(ACCESS, (script, lie) -> watchAnnsWrite(script, lie ? "bob" : "ann", true));
+  }
+
+  @Test
+  void aStrangerIsToldOfACleanup() {
+    assertCaught(
+        ACCESS,
+        (script, lie) -> {
+          Peer ann = script.open();
+          ann.logIn("ann");
+          ann.create("/a", "a", 1);
+          script.open().create(Step.create("/a/e", "e", Step.EPHEMERAL), "/a/e", 2);
+          ann.answer(
+              ann.send(Step.reserve("/a", "ann")), 3, new Stat(1, 1, 0, 0, 0, 1, 1, 0, 1, 1, 2));
+          Peer watcher = script.open();
+          watcher.logIn(lie ? "bob" : "ann");
+          watcher.answer(watcher.send(Step.addWatch(new PersistentWatch("/a", false))), 3);
+          ann.list("/a", 3, "e");
+          script.pass(Duration.ofSeconds(5));
+          watcher.hears(EventType.CHILDREN_CHANGED, "/a", 4);
+          ann.list("/a", 4);
+          ann.answer(
+              ann.send(Step.reserve("/a", null)), 9, new Stat(1, 1, 0, 0, 0, 2, 2, 0, 1, 0, 4));
+        });
   }
 
   @Test

@@ -121,7 +121,6 @@ final class Script {
 
   Verdict verdict() {
     Checker checker = new Checker();
-    checker.expectPongsInOrder();
     entries.forEach(checker);
     outages.forEach(checker::noteOutage);
     commits.forEach(commit -> commit.accept(checker));

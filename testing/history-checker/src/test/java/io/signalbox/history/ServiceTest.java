@@ -179,6 +179,24 @@ class ServiceTest {
   }
 
   @Test
+  void aServerThatIsBackFromAPauseIgnoresAClient() {
+    assertCaught(
+        SERVICE,
+        (script, lie) -> {
+          script.beginFault(UNTIL_IT_ENDS, Reach.servers(List.of(Script.SERVER)));
+          script.pass(Duration.ofSeconds(10));
+          if (lie) {
+            script.endFault();
+          }
+          Peer client = script.open();
+          script.work(2, 100);
+          client.knock();
+          script.work(3, 200);
+          client.isToldExpired();
+        });
+  }
+
+  @Test
   void aStallOfABusyMachineMayCostASession() {
     assertCaught(
         SERVICE,

@@ -16,6 +16,7 @@ import org.apache.zookeeper.proto.CreateResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionPromisesTest {
   @Test
@@ -134,39 +135,22 @@ class SessionPromisesTest {
         });
   }
 
-  @Test
-  void repliesKeepAClientAliveOnlyUntilItHasPingedBehindACall() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplyThatASilentOwnersMachineTakesIsNoHeartbeat(boolean isSeen) {
     assertCaught(
         PROMPT_CLEANUP,
         (script, lie) -> {
           Peer owner = ownEphemeral(script);
           int first = owner.send(Step.create("/a", null, Step.PERSISTENT));
           owner.send(Step.create("/b", null, Step.PERSISTENT));
-          if (lie) {
-            owner.sendPing();
-          }
-          script.work(6, 100);
-          owner.answer(first, 200, new CreateResponse("/a"));
-          script.work(6, 300);
-          script.open().list("/d", 999, "e");
-        });
-  }
-
-  @Test
-  void soDoRepliesThatItNeverSawButOnlyIfItsMachineTookThem() {
-    assertCaught(
-        PROMPT_CLEANUP,
-        (script, lie) -> {
-          Peer owner = ownEphemeral(script);
-          int first = owner.send(Step.create("/a", null, Step.PERSISTENT));
-          owner.send(Step.create("/b", null, Step.PERSISTENT));
-          script.work(4, 100);
-          if (!lie) {
+          script.work(3, 100);
+          if (isSeen) {
+            owner.answer(first, 200, new CreateResponse("/a"));
+          } else {
             owner.missesAnswer(first);
           }
-          script.work(4, 200);
-          owner.loseConnection(true);
-          script.work(4, 300);
+          script.work(lie ? 7 : 5, 300);
           script.open().list("/d", 999, "e");
         });
   }

@@ -227,6 +227,21 @@ class WatchPromisesTest {
   }
 
   @Test
+  void aPersistentWatchGetsAgainWhatItsHandshakeHasConfirmed() {
+    assertCaught(
+        ORDERED,
+        (script, lie) -> {
+          Peer watcher = script.open();
+          watcher.create("/d", "a", 1);
+          watcher.answer(watcher.send(Step.addWatch(new PersistentWatch("/n", false))), 1);
+          script.open().create("/n", "b", 2);
+          watcher.hears(CREATED, "/n", 2);
+          watcher.reconnect(lie ? 2 : 1);
+          watcher.hears(CREATED, "/n", 2);
+        });
+  }
+
+  @Test
   void theOfficialClientHearsAnEventAgainOnlyIfItStillListsTheWatch() {
     assertCaught(
         RESUMABLE,

@@ -251,7 +251,6 @@ public final class Run {
 
   private void check() {
     Checker checker = new Checker();
-    checker.expectPongsInOrder();
     trace.entries().forEach(checker);
     episodes.outages().forEach(checker::noteOutage);
     world.slowCommits().forEach(it -> checker.noteCommit(it.fromNanos(), it.toNanos()));

@@ -16,9 +16,6 @@ final class Call implements Connection.Arrival {
   Reply reply;
   long answeredNanos;
 
-  /** When its client's machine took the reply, whether or not the client saw it. */
-  long takenNanos = Session.NEVER;
-
   Call(Connection connection, int xid, Request request, long sentNanos, long floorZxid) {
     this.connection = connection;
     this.xid = xid;

@@ -16,7 +16,6 @@ import java.util.function.Consumer;
 public final class Checker implements Consumer<Entry> {
   private final Verdict verdict = new Verdict();
   private final Transcript transcript = new Transcript(verdict);
-  private boolean arePongsInOrder;
 
   @Override
   public void accept(Entry entry) {
@@ -31,11 +30,6 @@ public final class Checker implements Consumer<Entry> {
   /** Declares how long a commit took. That matters to a cleanup only while disks are slow. */
   public void noteCommit(long fromNanos, long toNanos) {
     transcript.commits.add(new Spans.Span(fromNanos, toNanos));
-  }
-
-  /** Declares that every server is of 0.4 or later, and so answers pings in their turn. */
-  public void expectPongsInOrder() {
-    arePongsInOrder = true;
   }
 
   /**
@@ -75,7 +69,7 @@ public final class Checker implements Consumer<Entry> {
       lifetimes.check(session);
     }
     transcript.connections().forEach(new Gaps(transcript, tree, writes, guards, verdict)::check);
-    transcript.connections().forEach(new Pongs(verdict, arePongsInOrder)::check);
+    transcript.connections().forEach(new Pongs(verdict)::check);
     new RealTime(transcript, timeline, verdict).check();
     new Service(transcript, excuses, verdict).check();
     new Locks(transcript, verdict).check();

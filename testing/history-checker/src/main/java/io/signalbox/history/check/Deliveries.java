@@ -234,14 +234,18 @@ final class Deliveries {
     eventZxid = Math.max(eventZxid, zxid);
   }
 
-  /** A persistent watch's repeats are in order too, and go back no further than the last reply. */
+  /**
+   * A persistent watch's repeats are in order too. None may be of an event that the client has
+   * shown that it had, by the zxid in its handshake.
+   */
   private void onRepeat(Notice notice) {
     long zxid = notice.event().zxid();
-    if (zxid <= replyZxid || zxid < repeatZxid) {
+    long shownZxid = Math.max(replyZxid, connection.handshake.getLastZxidSeen());
+    if (zxid <= shownZxid || zxid < repeatZxid) {
       report(
           Promise.ORDERED,
           notice,
-          "came after a reply at " + replyZxid + " and a repeat at " + repeatZxid);
+          "came after a reply at " + shownZxid + " and a repeat at " + repeatZxid);
     }
     repeatZxid = zxid;
   }

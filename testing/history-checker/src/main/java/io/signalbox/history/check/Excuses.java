@@ -44,6 +44,8 @@ final class Excuses {
   /** For each server, when it may have been unable to serve. */
   private final Map<String, Spans> stalls = new HashMap<>();
 
+  private final Map<String, Spans> deafness = new HashMap<>();
+
   Excuses(Transcript transcript) {
     this.transcript = transcript;
     outages =
@@ -66,10 +68,16 @@ final class Excuses {
       // A backup is on record as the reads of a server that takes no writes.
       allServersDown = server.getValue().size() == 0 ? allServersDown : allServersDown.and(down);
       Spans gaps = Spans.gaps(server.getValue(), STALL_NANOS);
+      Spans silences = transcript.isUndisturbed ? gaps.and(storeDown.or(down)) : gaps;
       stalls.put(
+          server.getKey(), silences.or(under(fault -> surelyStalls(fault, server.getKey()))));
+      deafness.put(
           server.getKey(),
-          (transcript.isUndisturbed ? gaps.and(storeDown.or(down)) : gaps)
-              .or(under(fault -> surelyStalls(fault, server.getKey()))));
+          silences.or(
+              during(
+                  fault ->
+                      fault.reach().touches(server.getKey())
+                          || surelyStalls(fault, server.getKey()))));
     }
     Spans gaps = Spans.gaps(acknowledgedNanos, STALL_NANOS);
     Spans stops =
@@ -107,19 +115,8 @@ final class Excuses {
     return stalls.get(connection.opened.server()).nanosOutside(fromNanos, toNanos);
   }
 
-  /**
-   * For each server, when it may rightly take a frame for no sign of life: while it is away, and
-   * for as long again, since old frames may still be arriving.
-   */
+  /** For each server, when it was away, and so may have missed a sign of life. */
   Map<String, Spans> deafness() {
-    Map<String, Spans> deafness = new HashMap<>();
-    stalls.forEach(
-        (server, spans) ->
-            deafness.put(
-                server,
-                Spans.of(
-                    spans.or(under(fault -> fault.reach().touches(server))).stream()
-                        .map(span -> span.prolonged(span.nanos())))));
     return deafness;
   }
 
@@ -168,6 +165,11 @@ final class Excuses {
   private static boolean surelyStalls(Entry.FaultBegan fault, String server) {
     return fault.maxHoldNanos() == Entry.FaultBegan.UNTIL_IT_ENDS
         && (fault.reach().store() || fault.reach().touches(server));
+  }
+
+  private Spans during(Predicate<Entry.FaultBegan> matters) {
+    return Spans.of(
+        transcript.faults.stream().filter(fault -> matters.test(fault.began)).map(Fault::span));
   }
 
   private Spans under(Predicate<Entry.FaultBegan> matters) {

@@ -71,11 +71,10 @@ final class Guards {
   /** Those for whom the path may have been reserved when the change's events were decided. */
   private Stream<String> usersInQuestion(String path, Change change) {
     NavigableMap<Long, Guard> known = guards.get(path);
-    if (isByRequest(change) && guardAt(path, change.zxid()) instanceof Guard guard) {
+    if (change.isExact() && guardAt(path, change.zxid()) instanceof Guard guard) {
       return Stream.ofNullable(guard.user);
     }
-    // A cleanup may go by any ACL that the node had while it was under way.
-    long fromZxid = isByRequest(change) ? known.floorKey(change.zxid()) : 0;
+    long fromZxid = known.floorKey(Math.max(0, change.afterZxid()));
     return Stream.concat(
             known.subMap(fromZxid, true, change.zxid(), true).values().stream().map(Guard::user),
             unanswered.stream()
@@ -100,15 +99,10 @@ final class Guards {
         .orElse(true);
   }
 
-  /** The events of a cleanup may go by the ACL before the last. */
-  private static boolean isByRequest(Change change) {
-    return change.step() != null && change.isExact();
-  }
-
   private void checkEvent(Notice notice) {
     Event event = notice.event();
     if (isEverReserved(event.path())
-        && tree.changesBehind(event).stream().anyMatch(Guards::isByRequest)
+        && !tree.changesBehind(event).isEmpty()
         && guardAt(event.path(), event.zxid()) instanceof Guard guard
         && guard.user != null) {
       verdict.count("events that only one user may have");

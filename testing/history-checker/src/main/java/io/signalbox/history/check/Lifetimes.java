@@ -1,7 +1,6 @@
 package io.signalbox.history.check;
 
 import io.signalbox.history.check.Node.Change;
-import io.signalbox.protocol.OpCode;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -152,38 +151,9 @@ final class Lifetimes {
                 Math.min(
                     connection.answeredNanos(frame.sentNanos()),
                     excuses.deliveredByNanos(connection, frame.sentNanos())));
-        latestNanos = Math.max(latestNanos, servedUntilNanos(connection, frame.sentNanos()));
       }
     }
     return latestNanos;
-  }
-
-  /**
-   * Until a client has pinged behind a call, a reply that its machine takes is a heartbeat too if
-   * more calls wait. Gives the last such among the calls that were sent by then, or zero.
-   */
-  private static long servedUntilNanos(Connection connection, long lastSentNanos) {
-    long servedNanos = 0;
-    Call previous = null;
-    for (Call call : connection.calls) {
-      if (call.sentNanos > lastSentNanos) {
-        break;
-      }
-      if (call.request.op() != OpCode.PING) {
-        if (previous != null && previous.takenNanos != Session.NEVER) {
-          servedNanos = Math.max(servedNanos, previous.takenNanos);
-        }
-        previous = call;
-      } else if (previous != null && waitedBehind(call, previous)) {
-        return 0;
-      }
-    }
-    return servedNanos;
-  }
-
-  /** A reply that was under way when the ping was sent shows nothing, so there is a margin. */
-  private static boolean waitedBehind(Call ping, Call call) {
-    return call.request.watches() == null && call.takenNanos - ping.sentNanos > CLEANUP_NANOS;
   }
 
   private void checkNoEarlyExpiry(Session session) {

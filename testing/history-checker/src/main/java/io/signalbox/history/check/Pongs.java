@@ -14,12 +14,9 @@ final class Pongs {
   private static final double CLOCK_TOLERANCE = 0.9;
 
   private final Verdict verdict;
-  private final boolean isPromised;
 
-  /** Where it is not promised, as by servers of 0.3, breaches are only counted. */
-  Pongs(Verdict verdict, boolean isPromised) {
+  Pongs(Verdict verdict) {
     this.verdict = verdict;
-    this.isPromised = isPromised;
   }
 
   void check(Connection connection) {
@@ -64,11 +61,7 @@ final class Pongs {
   }
 
   private void report(Call answered, Call due) {
-    if (isPromised) {
-      verdict.violated(
-          Promise.ORDERED, answered.answeredNanos, answered + " was answered before " + due);
-    } else {
-      verdict.count("pings answered out of turn");
-    }
+    verdict.violated(
+        Promise.ORDERED, answered.answeredNanos, answered + " was answered before " + due);
   }
 }

@@ -58,7 +58,7 @@ final class Transcript {
       case Entry.Opened opened -> connections.put(opened.connection(), new Connection(opened));
       case Entry.Sent sent -> onSent(connections.get(sent.connection()), sent);
       case Entry.Received received -> onReceived(connections.get(received.connection()), received);
-      case Entry.Lost lost -> onLost(connections.get(lost.connection()), lost);
+      case Entry.Lost _ -> {}
       case Entry.Closed closed -> onClosed(connections.get(closed.connection()), closed);
       case Entry.Undisturbed _ -> isUndisturbed = true;
       case Entry.FaultBegan began -> {
@@ -69,14 +69,6 @@ final class Transcript {
       case Entry.FaultEnded ended -> openFaults.remove(ended.what()).endNanos = ended.nanos();
       case Entry.Calm calm -> calmNanos = calm.nanos();
     }
-  }
-
-  private static void onLost(Connection connection, Entry.Lost lost) {
-    int xid = Frames.xid(lost.frame());
-    connection.awaitingReply.stream()
-        .filter(call -> call.xid == xid && call.takenNanos == Session.NEVER)
-        .findFirst()
-        .ifPresent(call -> call.takenNanos = lost.nanos());
   }
 
   private void onClosed(Connection connection, Entry.Closed closed) {
@@ -192,7 +184,6 @@ final class Transcript {
     waiting.remove(call);
     call.reply = Frames.reply(call.request, frame);
     call.answeredNanos = nanos;
-    call.takenNanos = nanos;
     connection.arrivals.add(call);
     Session session = connection.session;
     if (call.reply.is(ErrorCode.SESSION_EXPIRED)) {

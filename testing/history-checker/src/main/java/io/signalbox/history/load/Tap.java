@@ -32,6 +32,8 @@ final class Tap implements Network {
   /** A close that follows a client's last requests lets the server drop them without thought. */
   private static final int LINES_PER_LOST_CLOSE = 4;
 
+  private static final int LINES_PER_RESET = 3;
+
   private final Network network;
   private final Recorder recorder;
   private final int client;
@@ -156,7 +158,10 @@ final class Tap implements Network {
         receiver.onFrame(frame);
       } else if (link != null) {
         recorder.lost(number, Frames.copy(frame));
-        link.resetAtClose();
+        // A client's own machine resets a link with unread frames, but a proxy closes it in order.
+        if (number % LINES_PER_RESET == 0) {
+          link.resetAtClose();
+        }
       }
     }
 
