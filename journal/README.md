@@ -520,3 +520,8 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [One write with a long quota path stopped a server](bug-a-long-quota-path-stopped-a-server.md)
 - [A new quota did not count the writes just ahead of it](bug-a-new-quota-missed-its-own-transaction.md)
 - [A walk of the tree threw at a node that was being deleted](bug-a-walk-meets-half-a-node.md)
+
+**Tests, checkers and attempts to break the fixes**
+- [A second reading of the tests of 0.5](a-second-reading-of-the-tests-of-0.5.md)
+- [Checkers with fewer excuses](checkers-with-fewer-excuses.md)
+- [Tests that demanded the fault](tests-that-demanded-the-fault.md)
