@@ -23,7 +23,7 @@
 
 | Test | The doubt | What settles it | Outcome |
 |---|---|---|---|
-| `EventRetentionTest.theNewestEvents…`, `behindALongReply…` | After a move, the first demands that a session is served with at most 299 of its 1,103 events, though there is no proxy. The guide no longer admits that loss. The second accepts 50 of 500. | Demand all events, or an expiry. | Open. |
+| `EventRetentionTest.theNewestEvents…`, `behindALongReply…` | After a move, the first demands that a session is served with at most 299 of its 1,103 events, though there is no proxy. The guide no longer admits that loss. The second accepts 50 of 500. | Demand all events, or an expiry. | It is a bug. A test that demands all is expected to fail, and the first no longer demands a loss. The second is open. |
 | `ForcedSkipTest.aNodeThatReturnsInTheMoment…` | It aims at a race 1.2 to 1.5 s after a force whose timing has changed, and passes if it misses. | Try more moments, or assert that both outcomes occur. | It tries every 50 ms of the first 2 s. |
 
 ## Weaker by the owner's order

@@ -10,8 +10,10 @@
 
 **Fix.** Only a reaped container hurries its parent, and only if no grace is running there. The parent then gets a whole grace.
 
+**The first fix leaked containers.** It left the parent's grace to the candidate that any delete of a child leaves. But the same transaction may drop the parent's earlier candidate, and that comes last. The container then stayed for good, and `ReapingComparisonTest` failed in one run of two. The reaper again writes the candidate itself, in every case.
+
 **Not chosen.** To conflict on the parent's candidate. Every delete under a busy lock directory would then abort the reaper. So a client's delete that commits between the reaper's read and its commit can still lose its grace.
 
 **Cost.** One more read for the reaper, where a container's parent is one too.
 
-**Tests.** `ReapingTest.aContainerWhoseLastChildRanOutHasItsGrace` and `aChainDoesNotCutShortTheGraceOfAClientsDelete`.
+**Tests.** `ReapingTest.aContainerWhoseLastChildRanOutHasItsGrace`, `aChainDoesNotCutShortTheGraceOfAClientsDelete` and `aContainerGoesThoughItsLastChildRunsOutJustAsAnEarlierGraceEnds`.

@@ -18,6 +18,7 @@ After a load, so does any client whose persistently watched nodes have changed s
 
 ## What is left
 
+- A client that reads nothing for about five minutes, and reconnects in between, still loses all but the newest events in silence. A second reader found that a test demanded this. [An attempt to mend it](keeping-unread-events-across-a-move.patch) broke `untilThenItGetsThemAll`. That patch also has the stricter tests that the reader asked for.
 - Events that a proxy holds for over four minutes are still dropped in silence, but for the newest. Nothing tells that client from one that has had them. To mark the gap would end every listener at its next reconnect, and to keep them has no bound.
 - After a load, a one-shot watch is compared with its node, as in ZooKeeper. It misses a node that came and went, and a request that Go or Node.js sends ahead of its list is answered first.
 - If the first connection after a load breaks between its subscription and its verdict, a later change to the same node can hide the gap from the next.

@@ -42,3 +42,5 @@ Node.js draws the same repeats at once if its list is within a path of a full pi
 The [guide](../docs/checking.md#what-it-allows) lists it. The fixed seeds are other runs after every commit, so a check that an open bug fails once in a thousand seeds fails about one build in seven.
 That keeps in the allowance for three slow commits, the 2T/3 of an early welcome, the edges of an outage, and the limit of 1 s on holding the expirer's calls. Each should go with its bug.
 Clients that cut a list short are only in `WatchListTest`, for the same reason.
+
+Two stricter checks are kept as patches, since open bugs would make them fail at random: [Node.js and long stalls](checking-with-node-and-long-stalls.patch), and [slow disks and early answers](checking-slow-disks-and-early-answers.patch), which was never compiled in that form.

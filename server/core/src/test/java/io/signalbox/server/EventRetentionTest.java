@@ -266,6 +266,18 @@ class EventRetentionTest extends MovingWatcher {
   @ParameterizedTest
   @CsvSource({"0, false", "9, false", "0, true", "9, true"})
   void theNewestEventsAreKeptWithoutAGap(int others, boolean moves) {
+    checkTheNewestAreKept(others, moves, moves ? 103 : 1103);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the connection that first sent them keeps what its socket still holds",
+      withExceptions = AssertionError.class)
+  void allAreKeptForAClientThatMovesAndStillReadsNothing() {
+    checkTheNewestAreKept(0, true, 1103);
+  }
+
+  private void checkTheNewestAreKept(int others, boolean moves, int fewest) {
     crowd(others, addWatch("/", true));
     watcher.must(addWatch("/", true));
     readMuch();
@@ -288,7 +300,7 @@ class EventRetentionTest extends MovingWatcher {
     newest.addAll(Collections.nCopies(100, "DATA_CHANGED /a"));
     newest.add("DELETED /a");
     assertThat(watcher.events())
-        .hasSizeBetween(moves ? 103 : 1103, moves ? 299 : 1103)
+        .hasSizeBetween(fewest, 1103)
         .endsWith(newest.toArray(String[]::new));
   }
 

@@ -113,6 +113,20 @@ class ReapingTest {
     checkItsGraceBeginsNow("/c");
   }
 
+  /** One transaction then drops the container's candidate, and deletes its last child. */
+  @Test
+  void aContainerGoesThoughItsLastChildRunsOutJustAsAnEarlierGraceEnds() {
+    for (int i = 0; i < 200; i++) {
+      String path = "/c" + i;
+      client.must(container(path), create(path + "/a", PERSISTENT));
+      client.must(Client.multi(delete(path + "/a"), withTtl(path + "/" + i, ofSeconds(3))));
+    }
+
+    rig.runFor(ofSeconds(12));
+
+    assertThat(client.call(Client.list("/", false)).children()).containsExactly("zookeeper");
+  }
+
   private void checkItsGraceBeginsNow(String container) {
     rig.runFor(ofMillis(2900));
     assertThat(isThere(container)).isTrue();

@@ -41,15 +41,18 @@ public record Reap(String path) {
     boolean hasHadGrace = !txn.node(path, Aspect.EVERYTHING).identity().lifespan().hasTtl();
     txn.putChild(Paths.parent(path), path, Node.NONE);
     Node parent = txn.stored(Paths.parent(path));
-    if (hasHadGrace && parent.exists() && parent.identity().lifespan().isLimited()) {
+    if (parent.exists() && parent.identity().lifespan().isLimited()) {
       // A chain of containers has had its grace once, and does not get it again at each level. But
       // one that another child has begun is not cut short.
       Candidate atOnce = Candidate.drafted(Paths.parent(path), Lifespan.UNLIMITED);
       ReapCandidates candidates = txn.tables().candidates();
-      if (txn.view().get(candidates.inPlaceOf(atOnce)).stream()
-          .noneMatch(waiting -> waiting.delay().equals(Lifespan.CONTAINER))) {
-        candidates.add(atOnce, txn.builder());
-      }
+      boolean isDue =
+          hasHadGrace
+              && txn.view().get(candidates.inPlaceOf(atOnce)).stream()
+                  .noneMatch(waiting -> waiting.delay().equals(Lifespan.CONTAINER));
+      // The delete's own candidate would go with one that this transaction has already dropped.
+      candidates.add(
+          isDue ? atOnce : Candidate.drafted(atOnce.path(), Lifespan.CONTAINER), txn.builder());
     }
   }
 }
