@@ -18,8 +18,10 @@ import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Which sessions ZooKeeper finds in an export, and so gives back to whoever asks. */
+@Isolated("It changes a setting of ZooKeeper's library for the whole JVM")
 class ExportedSessionsTest {
   private static final long ID = 7;
 
