@@ -49,6 +49,8 @@ final class Rig {
   /** Where a server that is started on a host listens for the others. */
   Function<String, Address> peerAddress = host -> new Address(host, 2182);
 
+  boolean mayCrashRequests;
+
   private final ServerSettings settings;
   private final List<Node> servers = new ArrayList<>();
   private boolean hasBasicCallsOnly;
@@ -281,6 +283,9 @@ final class Rig {
   void await(BooleanSupplier condition) {
     assertThat(simulation.runUntil(condition, Duration.ofSeconds(60)))
         .as("the awaited condition holds within a virtual minute")
+        .isTrue();
+    assertThat(mayCrashRequests || count("requests.crashed") == 0)
+        .as("no request has met an exception")
         .isTrue();
   }
 

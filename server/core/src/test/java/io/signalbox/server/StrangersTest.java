@@ -12,13 +12,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.OpCode;
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.wireclient.Op;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.proto.CreateRequest;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -27,7 +32,6 @@ class StrangersTest extends WithOperator {
   private final Client client = rig.connect(0);
 
   @Test
-  @ExpectedToFail("A multi's events are built whole, and measured afterwards.")
   void aMultiIsRefusedBeforeItsEventsTakeHundredsOfMegabytes() {
     client.must(create("/a", PERSISTENT));
     IntStream.range(0, 24)
@@ -36,6 +40,23 @@ class StrangersTest extends WithOperator {
 
     assertThat(bytesAllocatedToRefuse(multi(Client.times(40_000, _ -> set("/a", "")))))
         .isLessThan(200L << 20);
+  }
+
+  @Test
+  void orItsAclsDo() {
+    client.must(Client.auth("digest", "\u20ac".repeat(1300) + ":secret"));
+    List<ACL> own =
+        IntStream.of(31, 1, 2, 4, 8, 16).mapToObj(it -> new ACL(it, new Id("auth", ""))).toList();
+    IntFunction<Op> creates =
+        count ->
+            multi(
+                Client.times(
+                    count,
+                    i -> new Op(OpCode.CREATE, new CreateRequest("/" + i, new byte[0], own, 0))));
+
+    long forFew = bytesAllocatedToRefuse(creates.apply(600));
+    assertThat(bytesAllocatedToRefuse(creates.apply(6000))).isLessThan(2 * forFew);
+    assertThat(client.outcomes(exists("/0", false))).containsExactly(ErrorCode.NO_NODE);
   }
 
   @Test

@@ -124,6 +124,9 @@ public final class Run {
       fail(NO_CRASH, "the checker threw " + text(thrown));
     }
     cluster.collectMeters();
+    if (world.counters().toMap().getOrDefault("layer: signalbox.requests.crashed", 0L) > 0) {
+      fail(NO_CRASH, "a request met an exception, which its server has logged");
+    }
     world.counters().add("simulated tasks", world.simulation().taskCount());
     world.counters().add("simulated seconds", world.simulation().nowNanos() / 1_000_000_000);
     failures.sort(Comparator.comparingLong(Failure::nanos));

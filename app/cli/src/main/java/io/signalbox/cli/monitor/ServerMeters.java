@@ -35,6 +35,7 @@ public final class ServerMeters {
       reads.large: Reads so large that they were served on a thread apart from the others.
       reads.refused: Reads refused because their answers were too large for the server's memory.
       replies.forgotten: Writes whose replies were lost for good, so that their connections were closed.
+      requests.crashed: Requests that met an exception inside the server, and whose connections were closed. The log has the cause.
       replies.recovered: Writes whose outcome was unknown, and whose replies were rebuilt from the store.
       requests.oversized: Connections closed for a request longer than server.max-request-bytes.
       sessions.expired: Sessions that this server has expired, whichever server their clients had used.

@@ -6,6 +6,7 @@ import io.signalbox.server.flow.Lane;
 import io.signalbox.server.flow.Turn;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.WeighedResult;
+import io.signalbox.server.txn.RequestFailures;
 import io.signalbox.server.txn.StoreContext;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -141,7 +142,18 @@ public final class HeavyReads {
     private void attempt(ReadView view) {
       while (!unanswered.isEmpty()) {
         long misses = view.misses();
-        var seen = view.weigh(allowanceBytes, unanswered.getFirst().question::execute);
+        WeighedResult<List<Reply>> seen;
+        try {
+          seen = view.weigh(allowanceBytes, unanswered.getFirst().question::execute);
+        } catch (RuntimeException e) {
+          // Even this reply needs a version.
+          misses = view.misses();
+          seen =
+              new WeighedResult<>(view.version(), List.of(Reply.refusal(RequestFailures.ERROR)), 0);
+          if (view.misses() == misses) {
+            RequestFailures.contain(e, context.meters());
+          }
+        }
         if (view.misses() != misses) {
           load(view);
           return;

@@ -4,6 +4,7 @@ import io.signalbox.contract.ReadResult;
 import io.signalbox.protocol.Reply;
 import io.signalbox.server.flow.Account;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.txn.RequestFailures;
 import io.signalbox.server.txn.StoreContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -184,14 +185,24 @@ public final class Reads {
   }
 
   private void answer(ReadStep step, ReadBatch batch, int firstCall, ReadResult.Found found) {
-    List<Reply> replies = batch.answer(step, firstCall, found.pages());
+    List<Reply> replies = List.of();
+    long weightBytes = 0;
+    try {
+      replies = batch.answer(step, firstCall, found.pages());
+      weightBytes = replies.isEmpty() ? batch.weightBytes(step, firstCall, found.pages()) : 0;
+    } catch (RuntimeException e) {
+      // It comes again in a heavy read, which is the one place to contain it.
+      RequestFailures.passOnIfInvariant(e);
+    }
     long bytes = HeavyRead.sizeBytes(replies);
     if (!step.mayBeHeavy()) {
       step.answered(found.version(), bytes <= usualBytes ? replies : List.of());
     } else if (!replies.isEmpty() && step.account().tryReply(bytes)) {
       step.answered(found.version(), replies);
     } else {
-      new HeavyRead(heavy, step).start(batch.weightBytes(step, firstCall, found.pages()));
+      new HeavyRead(heavy, step)
+          .start(
+              replies.isEmpty() ? weightBytes : batch.weightBytes(step, firstCall, found.pages()));
     }
   }
 }

@@ -196,7 +196,7 @@ public final class TransactionBuilder {
   }
 
   public boolean changeNothing() {
-    return mutations.isEmpty();
+    return mutations.isEmpty() && !isOversized;
   }
 
   public long sizeBytes() {

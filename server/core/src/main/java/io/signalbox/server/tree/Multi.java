@@ -31,7 +31,7 @@ record Multi(Request.Multi request, List<Operation> steps) implements Operation 
     long maxEffort = caller.effort() + Caller.MAX_EFFORT;
     for (Operation step : steps) {
       Reply result =
-          caller.effort() > maxEffort
+          caller.effort() > maxEffort || !txn.builder().fits()
               ? Reply.refusal(ErrorCode.BAD_ARGUMENTS)
               : step.apply(txn, caller);
       if (!result.isOk()) {

@@ -2,6 +2,7 @@ package io.signalbox.server.tree;
 
 import static java.util.Objects.requireNonNull;
 
+import io.signalbox.contract.Limits;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.EventType;
 import io.signalbox.runtime.Invariant;
@@ -77,6 +78,9 @@ public final class TreeTransaction extends Tree {
 
   /** By how much its nodes grow or shrink, added up without signs. */
   private long resizedBytes;
+
+  /** Of the ACLs that it has made. The scheme "auth" makes a long one of a few bytes. */
+  private long newAclBytes;
 
   /** Null unless it deletes nodes for no client. */
   private @Nullable AclRaces aclRaces;
@@ -308,7 +312,8 @@ public final class TreeTransaction extends Tree {
   }
 
   /**
-   * Everything that the transaction depends on and does. It may miss, as a decision may.
+   * Everything that the transaction depends on and does. It may miss, as a decision may. It stops
+   * as soon as that no longer fits.
    *
    * @param shareAll whether to log every change in the shared feed, which no subscriber can abort
    */
@@ -316,7 +321,7 @@ public final class TreeTransaction extends Tree {
     int others = builder.mutationCount();
     boolean growsBesidesNodes = builder.grows();
     Nodes nodes = tables().nodes();
-    for (Entry entry = entries.first(); entry != null; entry = entry.next()) {
+    for (Entry entry = entries.first(); entry != null && builder.fits(); entry = entry.next()) {
       String path = entry.path();
       if (!entry.wasVacant() || entry.uses(Aspect.EVERYTHING)) {
         nodes.dependOn(entry.key, entry.used, builder);
@@ -338,6 +343,9 @@ public final class TreeTransaction extends Tree {
       if (!entry.keepsAcl() && entry.stored.children().deleted() > 0) {
         fanOut.takeOut(entry.stored.identity().acl());
       }
+    }
+    if (!builder.fits()) {
+      return builder;
     }
     quotas.finish(builder);
     if (reserve != null && !growsBesidesNodes) {
@@ -473,6 +481,12 @@ public final class TreeTransaction extends Tree {
       undoLog.add(new Undo(entry, entry.node, entry.wasSet));
     }
     quotas.note(entry.path(), entry.node, node);
+    if (node.exists() && !node.sharesIdentityWith(entry.node)) {
+      newAclBytes += node.identity().acl().length;
+      if (newAclBytes > Limits.MAX_TRANSACTION_BYTES) {
+        builder.markOversized();
+      }
+    }
     entry.node = node;
   }
 

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * it has recovered.
  *
  * <ul>
- *   <li>A group that is too large is halved, and a lone unit of work must shrink.
+ *   <li>A group that is too large is halved, and a lone unit of work must shrink. So is one whose
+ *       decision throws.
  *   <li>A group that keeps conflicting stops depending on subscribers, and is then halved.
  *   <li>A group that a full store refuses asks for less and less {@link StoreRoom}, and is then
  *       halved to find the work at fault.
@@ -73,7 +74,9 @@ final class Setbacks {
     }
     List<UnitOfWork> works = group.works();
     works.forEach(work -> work.failed(failure));
-    if (failure == Outcome.Aborted.TOO_LARGE) {
+    if (group.thrown instanceof RuntimeException thrown) {
+      halve(works, work -> work.threw(thrown));
+    } else if (failure == Outcome.Aborted.TOO_LARGE) {
       halve(works, UnitOfWork::shrink);
     } else if (failure == Outcome.Aborted.CONFLICT) {
       abortedVersion = group.version();

@@ -56,6 +56,10 @@ record Plan(
     return new Plan(List.of(new Refusal(error)), List.of(), weightBytes, false);
   }
 
+  boolean isRefused() {
+    return operations.size() == 1 && operations.getFirst() instanceof Refusal;
+  }
+
   void prefetch(Wants wants) {
     for (int i = 0; i < operations.size(); i++) {
       operations.get(i).prefetch(wants);
