@@ -7,7 +7,8 @@ import java.util.Optional;
  * Whether a node goes by itself once it is childless: never, as a container does, or after its data
  * have not been set for a time to live.
  *
- * @param code zero, -1 for a container, or the time to live in milliseconds
+ * @param code zero, the time to live in milliseconds, or for a container -1 less its {@link
+ *     #firstName}
  */
 public record Lifespan(long code) {
   public static final Lifespan UNLIMITED = new Lifespan(0);
@@ -28,6 +29,28 @@ public record Lifespan(long code) {
 
   public static Lifespan ofCode(long code) {
     return code == 0 ? UNLIMITED : new Lifespan(code);
+  }
+
+  /** Any first name but zero needs the format of 0.5. */
+  public static Lifespan ofContainer(long firstName) {
+    return new Lifespan(-1 - firstName);
+  }
+
+  public boolean isContainer() {
+    return code < 0;
+  }
+
+  /**
+   * The number of the node's first sequential child. An undo skips names so in a container that has
+   * had no child, since any counter but zero would have that reaped.
+   */
+  public long firstName() {
+    return isContainer() ? -1 - code : 0;
+  }
+
+  /** The same as a client can ask for it, without a first name. */
+  public Lifespan plain() {
+    return isContainer() ? CONTAINER : this;
   }
 
   public boolean isLimited() {

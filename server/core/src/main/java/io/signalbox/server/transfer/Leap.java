@@ -139,7 +139,7 @@ public record Leap(long aboveZxid, long counterMargin) {
    * Recipes parse a suffix as an int, so no counter is taken across 2^31. The step keeps rising
    * with the margin, or two leaps from one old copy would give out the very same names.
    */
-  private long step(long counter) {
+  public long step(long counter) {
     long last = counter <= Integer.MAX_VALUE ? Integer.MAX_VALUE : LAST_NAME;
     double room = Math.max(0, last - counter);
     double full = FULL_PART * room;
@@ -162,6 +162,6 @@ public record Leap(long aboveZxid, long counterMargin) {
 
   /** An empty container is deleted once its counter says that it has had a child. */
   private static boolean isInUse(long counter, Lifespan lifespan) {
-    return counter > 0 || !lifespan.equals(Lifespan.CONTAINER);
+    return counter > 0 || !lifespan.isContainer();
   }
 }
