@@ -37,6 +37,7 @@ final class Gossip {
   private final RoundTrips roundTrips = new RoundTrips();
   private final Map<Integer, Message.Capacity> capacities = new HashMap<>();
   private final ClientCounts clientCounts = new ClientCounts();
+  private final OrderRooms orderRooms = new OrderRooms();
   private final LagDetector lagDetector = new LagDetector(MAX_LAG_TICKS);
   private long ticks;
 
@@ -73,6 +74,10 @@ final class Gossip {
 
   ClientCounts clientCounts() {
     return clientCounts;
+  }
+
+  OrderRooms orderRooms() {
+    return orderRooms;
   }
 
   void forget(Object link) {
@@ -140,7 +145,8 @@ final class Gossip {
         applicants,
         seeds,
         Capacities.of(capacities.values(), reports.keySet()),
-        clientCounts.outOfReach());
+        clientCounts.outOfReach(),
+        orderRooms.leastOf(reports.keySet()));
   }
 
   /** Of two with one id it takes the one at the layout's address, or else the first to be heard. */

@@ -15,6 +15,7 @@ import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.RecordCodec;
 import io.signalbox.store.protocol.Report;
+import io.signalbox.store.protocol.StoreTuning;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -68,6 +69,7 @@ final class Identity {
   private final Disk disk;
   private final Force force;
   private final Map<Long, Message.Introduction> introductions = new TreeMap<>();
+  private long ticks;
   private Optional<Stored> stored = Optional.empty();
   private volatile List<Address> nextSeeds;
   private boolean mayGrow;
@@ -198,13 +200,24 @@ final class Identity {
     Stored now =
         new Stored(old.cluster, old.clusterId, old.node, settings.address(), old.first, layout);
     stored = Optional.of(now);
+    save(old, now, background);
+    return true;
+  }
+
+  /** Writes the file again now and then: see {@link StoreTuning#MAX_FILE_AGE}. */
+  void tick(Executor background) {
+    if (++ticks % Gossip.ticks(StoreTuning.MAX_FILE_AGE) == 0) {
+      save(stored.orElseThrow(), stored.get(), background);
+    }
+  }
+
+  private void save(Stored old, Stored now, Executor background) {
     if (old.latest.members().size() == 1) {
       // After a crash, a peer that knew more than this disk would prove it to be an old one.
       write(now);
     } else {
       background.execute(() -> write(now));
     }
-    return true;
   }
 
   /**

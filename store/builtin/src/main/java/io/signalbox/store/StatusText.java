@@ -75,6 +75,7 @@ final class StatusText {
             report.map(it -> lag(view, it.data().appliedRound())).orElse(""),
             status.describe(node)
                 + (member.leaving() ? ", leaving" : "")
+                + (view.order(node).hangs() || view.data(node).hangs() ? ", disk hangs" : "")
                 + (view.data(node).memoryIsFull() ? ", memory full" : "")
                 + (view.data(node).diskIsFull() ? ", disk nearly full" : "")));
   }

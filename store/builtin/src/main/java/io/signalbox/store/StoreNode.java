@@ -207,7 +207,7 @@ public final class StoreNode {
     GossipView view = view();
     // Its vote may be needed until a successor has been elected.
     boolean handedOver = view.leader().filter(node -> node != identity.node()).isPresent();
-    boolean hopeless = view.layout().voters().stream().noneMatch(view::isKeepingUp);
+    boolean hopeless = view.layout().voters().stream().noneMatch(view::couldLead);
     if (handedOver || hopeless || ticksLeft == 0) {
       loop.schedule(
           LINGER,
@@ -254,6 +254,8 @@ public final class StoreNode {
       }
       int clients = frontends.stream().mapToInt(Frontend::workingClients).sum();
       gossip.clientCounts().tick(view, identity.node(), clients, gossipMailbox);
+      gossip.orderRooms().tick(view, identity.node(), settings.tuning(), gossipMailbox);
+      identity.tick(backgroundLoop);
     }
   }
 
@@ -480,6 +482,7 @@ public final class StoreNode {
               case Message.Introduction it -> onIntroduction(it);
               case Message.Capacity it -> gossip.hear(node, it);
               case Message.Clients it -> gossip.clientCounts().hear(node, it.count());
+              case Message.OrderRoom it -> gossip.orderRooms().hear(node, it.bytes());
               case Message.Ping it -> gossipMailbox.send(node, new Message.Pong(it.sentNanos()));
               case Message.Pong(long token) when Probes.isProbe(token) ->
                   mailboxes.forEach(mailbox -> mailbox.onPong(token));

@@ -6,6 +6,7 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Release;
 import io.signalbox.store.layout.Layout;
+import io.signalbox.store.layout.Member;
 import io.signalbox.store.protocol.Capacities;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Message;
@@ -28,11 +29,32 @@ import org.slf4j.LoggerFactory;
  * that they name, must be made on the loop, and calls back there with what those that answered have
  * said.
  */
-public record StoreOperator(Loop loop, Network network, String cluster, List<Address> seeds) {
+public final class StoreOperator {
   private static final Logger LOG = LoggerFactory.getLogger(StoreOperator.class);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_STATUS_BYTES = 1 << 20;
+
+  private final Loop loop;
+  private final Network network;
+  private final String cluster;
+  private final List<Address> seeds;
+
+  /**
+   * Those of the last answer. They are asked if no seed answers, since all may have been replaced.
+   */
+  private List<Member> members = List.of();
+
+  public StoreOperator(Loop loop, Network network, String cluster, List<Address> seeds) {
+    this.loop = loop;
+    this.network = network;
+    this.cluster = cluster;
+    this.seeds = seeds;
+  }
+
+  public Loop loop() {
+    return loop;
+  }
 
   public void status(Consumer<StoreStatus> done) {
     new Asking(this, new Message.AskStatus(), done).begin();
@@ -122,6 +144,9 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
             @Override
             public void onClosed() {
               open.remove(address);
+              if (open.isEmpty() && answers.stream().allMatch(it -> it.layout().isEmpty())) {
+                operator.members.forEach(member -> ask(member.address()));
+              }
               if (open.isEmpty()) {
                 finish();
               }
@@ -171,6 +196,7 @@ public record StoreOperator(Loop loop, Network network, String cluster, List<Add
               .filter(it -> it.report().clusterId() == clusterId)
               .flatMap(it -> it.layout().stream())
               .max(Comparator.comparingLong(Layout::epoch));
+      layout.ifPresent(it -> operator.members = it.members());
       done.accept(
           new StoreStatus(
               clusterId,

@@ -67,7 +67,9 @@ public final class StoreStatus {
     Capacities capacities = Capacities.of(heard, members.keySet());
     this.view =
         layout.map(
-            it -> new GossipView(it, members, 0, List.of(), List.of(), capacities, List.of()));
+            it ->
+                new GossipView(
+                    it, members, 0, List.of(), List.of(), capacities, List.of(), Long.MAX_VALUE));
   }
 
   /** The layout and its members' reports, unless no node that answers belongs to a store. */
@@ -126,10 +128,13 @@ public final class StoreStatus {
         layout.electorate().voterSets().stream().mapToInt(this::spareVoters).min().orElseThrow();
     // Until five new replicas have checkpoints, a write may be on only two of the three old ones.
     spare = Math.min(spare, layout.fewestCopies() / 2);
+    // Beside a disk that is nearly full, the next failure would make the store refuse writes.
+    boolean isFull = view.get().isFull();
+    IntPredicate hasRoom = node -> isFull || !view.get().data(node).diskIsFull();
     for (int partition = 0; partition < layout.partitions(); partition++) {
       int number = partition;
       List<Integer> replicas = layout.replicas(partition);
-      int serving = spare(replicas, node -> serves(node, number) && hasCaughtUp(node));
+      int serving = spare(replicas, hasRoom.and(node -> serves(node, number) && hasCaughtUp(node)));
       // A replica that is catching up logs new writes all the same, and one is enough to read from.
       boolean getsBy =
           spare(replicas, this::logs) >= 0
@@ -340,11 +345,11 @@ public final class StoreStatus {
   }
 
   private boolean logs(int node) {
-    return runs(node) && !view.orElseThrow().data(node).obstacle().equals(Report.Data.OUT_OF_ROOM);
+    return runs(node) && !view.orElseThrow().data(node).cannotLog();
   }
 
   private boolean votes(int node) {
-    return runs(node) && view.orElseThrow().order(node).isJoined();
+    return runs(node) && view.orElseThrow().order(node).votes();
   }
 
   private boolean serves(int node, int partition) {
@@ -354,8 +359,7 @@ public final class StoreStatus {
         && periodsBehind(data.appliedRound()) <= 1;
   }
 
-  /** Reports are not made at one instant, so one period's difference proves nothing. */
   private long periodsBehind(long round) {
-    return Rounds.period(view.map(GossipView::highestRound).orElse(0L)) - Rounds.period(round);
+    return view.map(it -> it.periodsBehind(round)).orElse(0L);
   }
 }

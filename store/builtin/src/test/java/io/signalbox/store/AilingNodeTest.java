@@ -11,14 +11,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither the store nor its status counts on a node that cannot do its part. */
 class AilingNodeTest {
   private static final int MARK_BYTES = 20 << 20;
 
   @Test
-  @ExpectedToFail("The status heeds only a disk that is exhausted.")
   void noNodeMayBeStoppedIfWritesThenFailBesideANearlyFullDisk() {
     Story story = new Story(3, StoreTuning.DEFAULT.withHighWaterMarks(Long.MAX_VALUE, MARK_BYTES));
     story.cluster.disks[0].setCapacityBytes(MARK_BYTES);
@@ -29,7 +27,6 @@ class AilingNodeTest {
   }
 
   @Test
-  @ExpectedToFail("The status goes by what a voter has received, and not by what it has synced.")
   void norBesideAVoterWhoseDiskHangs() {
     Story story = new Story(new Shape(4, 3, 0, 1), StoreTuning.DEFAULT);
     story.write(10);
@@ -40,7 +37,6 @@ class AilingNodeTest {
   }
 
   @Test
-  @ExpectedToFail("A node's word that its memory is full counts however old its data are.")
   void anEmptiedStoreTakesWritesBesideAHungDisk() {
     Story story = new Story(3, StoreTuning.DEFAULT.withHighWaterMarks(MARK_BYTES, 0));
     story.write(10);
@@ -62,7 +58,6 @@ class AilingNodeTest {
   }
 
   @Test
-  @ExpectedToFail("An operator asks only the nodes that it was given at first.")
   void theStatusFindsTheStoreOnceItsFirstNodesHaveBeenReplaced() {
     Story story = new Story(3, SimulatedCluster.TINY);
     StoreOperator operator = story.storeOperator();

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node whose own files show that it has lost writes says so, and destroys no only copy. */
@@ -190,6 +191,51 @@ class DamagedDiskTest {
     flip(disk, "partition-3", 40);
     story.cluster.restart();
     story.assertNothingLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aCheckpointThatIsDamagedOnEveryNodeIsWrittenAgainFromMemory(int nodes) {
+    Story story = new Story(nodes, NO_ROOM);
+    story.write(200);
+    story.letPass(2000);
+    goOnWithoutCheckpoints(story, nodes);
+    for (int node = 0; node < nodes; node++) {
+      flip(story.cluster.disks[node], "partition-3", 40);
+    }
+    story.letPass(30_000);
+
+    story.cluster.crash();
+    story.cluster.restart();
+    story.awaitCaughtUp();
+    story.assertNothingLost();
+  }
+
+  @Test
+  void anIdleStoreDependsOnNoFileForMuchMoreThanAnHour() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    story.write(200);
+    story.letPass(2000);
+    for (int node = 0; node < 3; node++) {
+      SimulatedDisk disk = story.cluster.disks[node];
+      disk.list().stream()
+          .filter(name -> name.endsWith(".log.000000000001") || name.equals("identity"))
+          .forEach(name -> flip(disk, name, 40));
+    }
+    story.letPass(65 * 60_000);
+
+    story.cluster.crash();
+    story.cluster.restart();
+    story.awaitCaughtUp();
+    story.assertNothingLost();
+  }
+
+  private static void goOnWithoutCheckpoints(Story story, int nodes) {
+    story.cluster.crash();
+    for (int node = 0; node < nodes; node++) {
+      story.cluster.start(node, story.cluster.seeds, Story.NO_CHECKPOINTS);
+    }
+    story.awaitCaughtUp();
   }
 
   /** Only the order log can tell it from a write that a crash has torn. */

@@ -105,6 +105,20 @@ class FullOrderLogTest {
   }
 
   @Test
+  void theyCheckpointBeforeTheSmallestNodesLogIsFull() {
+    Story story = new Story(new Shape(6, 3, 0, 3), TUNING);
+    for (int node = 3; node < 6; node++) {
+      story.cluster.losePower(node);
+      story.cluster.start(node, story.cluster.seeds, Story.NO_CHECKPOINTS);
+      story.awaitCaughtUp();
+    }
+
+    for (int i = 0; i < 2 * WRITES; i++) {
+      assertThat(story.time(() -> story.write(1))).isLessThan(Duration.ofMillis(50));
+    }
+  }
+
+  @Test
   void aNodeThatCannotHearMostOfAReplicaSetTrimsWhatTheLeaderHas() {
     Story story = new Story(6, TUNING);
     int deaf = (story.leader() + 1) % 3;

@@ -45,6 +45,36 @@ class HandoverTest {
   }
 
   @Test
+  void aLeaderThatStopsHandsOverThoughEveryOtherVoterWouldLeadWorse() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    int leader = story.leader();
+    List<Integer> others = List.of((leader + 1) % 3, (leader + 2) % 3);
+    story.cluster.network.setSlowSender(
+        SimulatedCluster.host(others.getFirst()), new SlowSender(Duration.ofMillis(30), 0));
+    story.cluster.disks[others.getLast()].setSyncTime(
+        story.cluster.simulation, Duration.ofMillis(30));
+    story.letPass(10_000);
+    assertThat(story.view().hasSlowLinks(others.getFirst())).isTrue();
+    assertThat(story.view().hasSlowerDiskThanMost(others.getLast())).isTrue();
+
+    assertThat(story.stop(leader).handedOver()).isTrue();
+  }
+
+  @Test
+  void andThoughTheDataOfEveryOtherAreBehind() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS.withHighWaterMarks(Long.MAX_VALUE, 20 << 20));
+    int leader = story.leader();
+    story.cluster.disks[(leader + 1) % 3].setCapacityBytes(1 << 20);
+    story.cluster.disks[(leader + 2) % 3].setCapacityBytes(1 << 20);
+    story.letPass(2000);
+    assertThat(story.view().layout().voters())
+        .filteredOn(story.view()::isKeepingUp)
+        .containsExactly(leader);
+
+    assertThat(story.stop(leader).handedOver()).isTrue();
+  }
+
+  @Test
   void theLastNodeDoesNotWaitForASuccessor() {
     Story story = new Story(3, SimulatedCluster.TINY);
     int leader = story.leader();

@@ -37,7 +37,8 @@ final class Carrier {
   /** A leader that is not sent every section would have to wait for the others in any case. */
   void onView(GossipView view) {
     Layout layout = view.layout();
-    bytesPerSecond = tuning.carriedBytesPerSecond(view.data(self).usedBytes());
+    bytesPerSecond =
+        tuning.carriedBytesPerSecond(view.data(self).usedBytes(), view.orderRoomBytes(tuning));
     isAllowed =
         layout.format() >= Release.FORMAT_0_4
             && view.hearsAll()

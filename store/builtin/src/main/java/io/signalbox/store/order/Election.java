@@ -53,9 +53,6 @@ final class Election {
   /** How long a term waits for others' disks: for a sync of a second, behind another. */
   private static final int PATIENCE_TICKS = 100;
 
-  /** A node whose sync has taken longer than this would only keep its voters waiting. */
-  private static final long HUNG_SYNC_MICROS = 2_000_000;
-
   /**
    * A node that is not a voter, or whose disk hangs, stands when the rest have had their chance.
    */
@@ -359,7 +356,8 @@ final class Election {
 
   private int timeoutTicks() {
     long rank = voters().stream().filter(it -> it < context.self() && it != lastLeader).count();
-    boolean isFit = consensus.isVoter() && log.syncMicros() <= HUNG_SYNC_MICROS;
+    // A node whose disk hangs would only keep its voters waiting.
+    boolean isFit = consensus.isVoter() && log.syncMicros() <= Report.HUNG_MICROS;
     int ticks = isFit ? TIMEOUT_TICKS : LEARNER_TIMEOUT_TICKS;
     // The stagger doubles too, since votes go on being split while it is less than a link's delay.
     return (ticks + STAGGER_TICKS * (int) rank) << Math.min(failures, MAX_DOUBLINGS);

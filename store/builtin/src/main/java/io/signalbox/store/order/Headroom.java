@@ -28,7 +28,7 @@ final class Headroom {
     boolean isUsedUp = false;
     for (Map.Entry<Integer, Report> each : view.reports().entrySet()) {
       Report.Data data = each.getValue().data();
-      if (data.memoryIsFull()) {
+      if (view.hasFullMemory(each.getKey())) {
         long mark = markOf(each.getKey(), data, view);
         isUsedUp |= data.usedBytes() - mark > mark / DIVISOR;
       } else {

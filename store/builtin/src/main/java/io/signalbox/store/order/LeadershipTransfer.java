@@ -7,6 +7,7 @@ import io.signalbox.store.layout.Planner;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.OrderMessage;
+import io.signalbox.store.protocol.Report;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +65,10 @@ final class LeadershipTransfer {
             node == context.self()
                 || (followers.containsKey(node) && followers.get(node).isHeard());
     Optional<String> flaw = flaw(view, layout, context.self(), heard);
-    if (view.outOfReach().contains(context.self())) {
+    // If this one stops, an election would choose no better, and take longer.
+    boolean isStopping =
+        view.report(context.self()).filter(it -> it.obstacle().equals(Report.STOPPING)).isPresent();
+    if (view.outOfReach().contains(context.self()) && !isStopping) {
       // Even a slow leader is better than one that orders nothing, but not one that hangs.
       attempt(
           layout.voters().stream()
@@ -75,17 +79,19 @@ final class LeadershipTransfer {
     } else if (flaw.isPresent()) {
       // Those that are to go on voting come first, or the next would only have to hand over again.
       List<Integer> staying = Planner.voters(layout, view::isSilent);
+      IntPredicate isFlawed =
+          node ->
+              flaw(view, layout, node, view.report(node).orElseThrow().hears()::contains)
+                  .isPresent();
       attempt(
           layout.voters().stream()
-              .filter(node -> view.report(node).isPresent() && view.order(node).isJoined())
-              .filter(
-                  node ->
-                      flaw(view, layout, node, view.report(node).orElseThrow().hears()::contains)
-                          .isEmpty())
+              .filter(view::couldLead)
+              .filter(node -> isStopping || !isFlawed.test(node))
               .filter(node -> !view.outOfReach().contains(node) || mustGo(view, layout))
               // Of two disks that slow down together, one is found to be slow a moment later.
               .sorted(
-                  Comparator.comparing((Integer node) -> !staying.contains(node))
+                  Comparator.<Integer, Boolean>comparing(isFlawed::test)
+                      .thenComparing(node -> !staying.contains(node))
                       .thenComparingLong(node -> view.order(node).syncMicros())),
           flaw.get());
     }

@@ -25,6 +25,7 @@ import java.util.function.ToLongFunction;
  * @param seeds those that this node will have at its next start
  * @param capacities of the nodes in {@code reports}
  * @param outOfReach the voters that far fewer clients can use than can use another
+ * @param leastOrderBytes the least room for the order log that another node has told of
  */
 public record GossipView(
     Layout layout,
@@ -33,7 +34,8 @@ public record GossipView(
     List<Member> applicants,
     List<Address> seeds,
     Capacities capacities,
-    List<Integer> outOfReach) {
+    List<Integer> outOfReach,
+    long leastOrderBytes) {
   /** A disk or a link is slow if it takes this many times as long as others, plus a margin. */
   private static final int SLOW_FACTOR = 3;
 
@@ -47,7 +49,15 @@ public record GossipView(
       long requiredRound,
       List<Member> applicants,
       List<Address> seeds) {
-    this(layout, reports, requiredRound, applicants, seeds, Capacities.UNKNOWN, List.of());
+    this(
+        layout,
+        reports,
+        requiredRound,
+        applicants,
+        seeds,
+        Capacities.UNKNOWN,
+        List.of(),
+        Long.MAX_VALUE);
   }
 
   public Optional<Report> report(int node) {
@@ -109,6 +119,28 @@ public record GossipView(
     return report(node).filter(it -> it.obstacle().isEmpty()).isPresent()
         && data(node).obstacle().isEmpty()
         && data(node).appliedRound() >= requiredRound;
+  }
+
+  /** Whether a voter could be elected and would stay, however badly it might lead. */
+  public boolean couldLead(int voter) {
+    return report(voter).filter(it -> it.obstacle().isEmpty() && it.order().isJoined()).isPresent();
+  }
+
+  /** The room for the order log that every node has. */
+  public long orderRoomBytes(StoreTuning own) {
+    return Math.min(leastOrderBytes, own.maxOrderBytes());
+  }
+
+  /** Reports are not made at one instant, so one period's difference proves nothing. */
+  public long periodsBehind(long round) {
+    return Rounds.period(highestRound()) - Rounds.period(round);
+  }
+
+  /** A node whose disk keeps it from applying would never see a delete, and counts as dead. */
+  public boolean hasFullMemory(int node) {
+    Report.Data data = data(node);
+    return data.memoryIsFull()
+        && !((order(node).hangs() || data.cannotLog()) && periodsBehind(data.appliedRound()) > 1);
   }
 
   /** Whether a voter syncs the order log much more slowly than the best of them. */
@@ -194,11 +226,11 @@ public record GossipView(
    */
   public boolean isFull() {
     boolean hasFullDisk = false;
-    for (Report report : reports.values()) {
-      if (report.data().memoryIsFull()) {
+    for (int node : reports.keySet()) {
+      if (hasFullMemory(node)) {
         return true;
       }
-      hasFullDisk |= report.data().diskIsFull();
+      hasFullDisk |= data(node).diskIsFull();
     }
     return hasFullDisk
         && layout.placements().stream()

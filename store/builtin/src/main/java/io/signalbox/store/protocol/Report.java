@@ -40,6 +40,9 @@ public record Report(
 
   public static final String PARTLY_OUT_OF_REACH = "some servers do not reach it";
 
+  /** A disk whose sync takes longer than this hangs, and its node counts as dead. */
+  public static final long HUNG_MICROS = 2_000_000;
+
   public Report withObstacle(String other) {
     return new Report(
         clusterId,
@@ -78,6 +81,15 @@ public record Report(
 
     public boolean isJoined() {
       return obstacle.isEmpty();
+    }
+
+    public boolean hangs() {
+      return syncMicros > HUNG_MICROS;
+    }
+
+    /** Whether it can acknowledge an entry. */
+    public boolean votes() {
+      return isJoined() && !hangs();
     }
 
     public Order withSyncsOfAtLeast(long micros) {
@@ -126,6 +138,14 @@ public record Report(
 
     public static final Data NONE =
         new Data("loading its checkpoint", 0, 0, 0, 0, 0, false, false, List.of(), List.of());
+
+    public boolean hangs() {
+      return syncMicros > HUNG_MICROS;
+    }
+
+    public boolean cannotLog() {
+      return hangs() || obstacle.equals(OUT_OF_ROOM);
+    }
 
     public Data withSyncsOfAtLeast(long micros) {
       return equals(NONE)

@@ -1,5 +1,7 @@
 package io.signalbox.store.protocol;
 
+import java.time.Duration;
+
 /**
  * The sizes that a store node works to. Nodes may differ in them.
  *
@@ -38,6 +40,15 @@ public record StoreTuning(
 
   /** Written at full speed, a checkpoint would hold up the logs' syncs. */
   public static final long MIN_CHECKPOINT_BYTES_PER_SECOND = 32 << 20;
+
+  /** Every node has room for this much order log. */
+  public static final long MIN_ORDER_BYTES = 1 << 20;
+
+  /**
+   * However little is written, a node saves all that it holds about this often, and then drops its
+   * old logs. So damage has no time to gather on every copy.
+   */
+  public static final Duration MAX_FILE_AGE = Duration.ofHours(1);
 
   public static final StoreTuning DEFAULT = forMemory(8L << 30);
 
@@ -131,7 +142,8 @@ public record StoreTuning(
 
   /** With this much of the order log that no checkpoint covers, its leader appends no more. */
   public long maxOrderBytes() {
-    return Math.max(1 << 20, Math.max(2 * keptOrderBytes(true), 4 * checkpointOrderBytes()));
+    return Math.max(
+        MIN_ORDER_BYTES, Math.max(2 * keptOrderBytes(true), 4 * checkpointOrderBytes()));
   }
 
   /** While the store takes in less than this in a second, the order log carries the sections. */
@@ -139,10 +151,10 @@ public record StoreTuning(
     return Math.min(cacheBytes / 64, maxOrderBytes() / 16);
   }
 
-  /** With much data it is less, so that no checkpoint has to hurry for it. */
-  public long carriedBytesPerSecond(long dataBytes) {
+  /** With much data or a smaller peer it is less, so that no checkpoint has to hurry for it. */
+  public long carriedBytesPerSecond(long dataBytes, long orderRoomBytes) {
     long checkpointSeconds = 1 + dataBytes / MIN_CHECKPOINT_BYTES_PER_SECOND;
-    return Math.min(carriedBytesPerSecond(), maxOrderBytes() / 4 / checkpointSeconds);
+    return Math.min(carriedBytesPerSecond(), orderRoomBytes / 4 / Math.max(4, checkpointSeconds));
   }
 
   /** With this much new in the order log a checkpoint is due, however little data came with it. */

@@ -53,6 +53,11 @@ final class Checkpoints {
 
   private static final int LIGHT_LOAD_FACTOR = 8;
 
+  private static final long MAX_AGE_TICKS = StoreTuning.MAX_FILE_AGE.dividedBy(NodeContext.TICK);
+
+  /** With much data that takes longer, so that age alone costs the disk only 1 MB a second. */
+  private static final long AGED_BYTES_PER_TICK = 50 << 10;
+
   private final NodeContext context;
   private final Loop files;
   private final EntryList log;
@@ -62,6 +67,7 @@ final class Checkpoints {
   private final Applier applier;
   private final Room room;
   private final Forfeits forfeits;
+  private final Scrubber scrubber;
   private final long[] fileBytes;
 
   /** Each block of a checkpoint in turn. */
@@ -81,7 +87,8 @@ final class Checkpoints {
   private long sectionWeightWhenDue;
   private long mostDataBytesSinceDue;
   private long dueSectionWeight;
-  private long dueOrderWeight;
+  private long orderWeightWhenDue;
+  private double dueFactor;
   private long lastSectionWeight;
   private long lastOrderWeight;
   private double bytesPerTick;
@@ -108,20 +115,22 @@ final class Checkpoints {
     this.applier = applier;
     this.room = room;
     this.forfeits = forfeits;
+    this.scrubber = new Scrubber(context, files);
     this.fileBytes = new long[context.firstLayout().partitions()];
     scheduleNext();
   }
 
   void tick(GossipView newView) {
     view = Optional.of(newView);
-    setPace();
+    setPace(newView);
+    scrubber.tick();
     copy.ifPresent(it -> it.tick(newView));
     ticksSinceDue++;
     mostDataBytesSinceDue = Math.max(mostDataBytesSinceDue, dataBytes());
     boolean isDue =
         sections.appendedWeight() >= dueSectionWeight
             || isDueEarly()
-            || applier.appliedWeight() >= dueOrderWeight
+            || applier.appliedWeight() - orderWeightWhenDue >= dueOrderBytes(newView)
             || newView.leadersLog().isFull();
     // A node that is catching up would checkpoint a round that is soon far behind, so it waits for
     // as long as its log has room.
@@ -148,9 +157,10 @@ final class Checkpoints {
    * A checkpoint is written as fast as the log of sections, and so ends about when the next can be
    * due. With much data that is too slow for the order log, which stops all writes when it is full.
    */
-  private void setPace() {
+  private void setPace(GossipView heard) {
     double orderLogUsed =
-        (double) (applier.appliedWeight() - lastOrderWeight) / context.tuning().maxOrderBytes();
+        (double) (applier.appliedWeight() - lastOrderWeight)
+            / heard.orderRoomBytes(context.tuning());
     double bytes =
         Math.max(
             sections.appendedWeight() - lastSectionWeight,
@@ -160,10 +170,10 @@ final class Checkpoints {
     bytesPerTick += (bytes - bytesPerTick) / PACE_TICKS;
     long pace =
         (long) (bytesPerTick * Duration.ofSeconds(1).toNanos() / NodeContext.TICK.toNanos());
-    // On a tight disk it is a race against the log.
+    // On a tight disk it is a race against the log, and behind a full order log all writes wait.
     bytesPerSecond =
         Math.max(StoreTuning.MIN_CHECKPOINT_BYTES_PER_SECOND, pace)
-            * (room.isTight() ? TIGHT_PACE_FACTOR : 1);
+            * (room.isTight() || heard.leadersLog().isFull() ? TIGHT_PACE_FACTOR : 1);
   }
 
   /**
@@ -175,10 +185,15 @@ final class Checkpoints {
     ticksSinceDue = 0;
     mostDataBytesSinceDue = dataBytes();
     sectionWeightWhenDue = sections.appendedWeight();
-    double factor = context.random().nextDouble(1, 2);
-    dueSectionWeight = sections.appendedWeight() + (long) (factor * interval);
-    dueOrderWeight =
-        applier.appliedWeight() + (long) (factor * context.tuning().checkpointOrderBytes());
+    orderWeightWhenDue = applier.appliedWeight();
+    dueFactor = context.random().nextDouble(1, 2);
+    dueSectionWeight = sections.appendedWeight() + (long) (dueFactor * interval);
+  }
+
+  /** At most half of the smallest node's room. The rest is for while the checkpoint is written. */
+  private long dueOrderBytes(GossipView heard) {
+    StoreTuning own = context.tuning();
+    return (long) (dueFactor * Math.min(own.checkpointOrderBytes(), heard.orderRoomBytes(own) / 4));
   }
 
   private boolean isDueEarly() {
@@ -186,6 +201,7 @@ final class Checkpoints {
     long dataBytes = dataBytes();
     long lightBytes = Math.max(dataBytes, context.tuning().checkpointBytes() / LIGHT_LOAD_FACTOR);
     return (ticksSinceDue >= LIGHT_LOAD_TICKS && logged >= lightBytes)
+        || ticksSinceDue >= Math.max(MAX_AGE_TICKS, dataBytes / AGED_BYTES_PER_TICK) * dueFactor / 2
         || (room.isTight() && logged >= room.tightLogBytes())
         || (room.diskIsFull() && mostDataBytesSinceDue - dataBytes >= room.worthFreeingBytes())
         || (room.isExhausted() && logged > 0);
@@ -222,8 +238,17 @@ final class Checkpoints {
           .boxed()
           .min(Comparator.comparingLong(it -> localPartitions.file(it).round()))
           .filter(room::mayCheckpoint)
-          .ifPresent(this::write);
+          .ifPresentOrElse(this::write, this::scrub);
     }
+  }
+
+  private void scrub() {
+    busy =
+        scrubber.checkIfDue(
+            it ->
+                localPartitions.state(it) == LocalPartitions.State.LOADED
+                    && localPartitions.file(it).round() > 0,
+            this::onDone);
   }
 
   private boolean hasRoomFor(int partition) {
@@ -261,8 +286,9 @@ final class Checkpoints {
               long switched =
                   placement.replicas().contains(context.self()) ? placement.switchedRound() : 0;
               long required = Math.max(dueRound, switched <= applied ? switched : 0);
-              return localPartitions.file(partition).round()
-                  < Math.max(required, forfeits.leastFileRound());
+              return scrubber.isDamaged(partition)
+                  || localPartitions.file(partition).round()
+                      < Math.max(required, forfeits.leastFileRound());
             });
   }
 
@@ -394,6 +420,7 @@ final class Checkpoints {
   private void onWritten(int partition, Position position, long bytes) {
     localPartitions.setFile(partition, position);
     fileBytes[partition] = bytes;
+    scrubber.noteReplaced(partition);
     if (forfeits.isVoid(partition, position.round())) {
       localPartitions.setDamagedFile(partition);
     }
