@@ -66,6 +66,46 @@ class RoomToMoveTest {
     awaitBalance(story, 5);
   }
 
+  /** During a move a node has its old partitions and its new ones together. */
+  @Test
+  void aStoreThatIsThreeQuartersFullTakesWritesWhileALiveNodeIsReplaced() {
+    Story story = new Story(6, TUNING);
+    fill(story, 1.5);
+
+    story.cluster.add();
+    story.letPass(2000);
+    writeUntilBalanced(story);
+    story.remove(0);
+    story.letPass(300);
+    writeUntilBalanced(story);
+
+    assertThat(story.view().layout().ids()).containsExactly(1, 2, 3, 4, 5, 6);
+  }
+
+  @Test
+  void andWhileADeadOneIs() {
+    Story story = new Story(6, TUNING);
+    fill(story, 1.5);
+    story.cluster.losePower(0);
+    story.letPass(3000);
+
+    story.cluster.add();
+    story.letPass(1000);
+    story.remove(0);
+    story.letPass(300);
+    writeUntilBalanced(story);
+
+    assertThat(story.view().layout().ids()).containsExactly(1, 2, 3, 4, 5, 6);
+  }
+
+  private static void writeUntilBalanced(Story story) {
+    for (int i = 0; !story.status().isBalanced(); i++) {
+      assertThat(i).as(story.status().render()).isLessThan(240);
+      story.write(1);
+      story.letPass(500);
+    }
+  }
+
   /** With three zones each holds a whole copy, even one that has a single node. */
   @Test
   void zonesThatWouldOverfillANodeMoveNothingUntilThereIsRoom() {

@@ -32,6 +32,11 @@ public record Placement(
         /* replicas= */ incoming, /* incoming= */ List.of(), /* outgoing= */ replicas, round);
   }
 
+  /** Its replicas once the move that has begun, if any, has ended. */
+  List<Integer> destination() {
+    return incoming.isEmpty() ? replicas : incoming;
+  }
+
   public boolean isMoving() {
     return !incoming.isEmpty() || !outgoing.isEmpty();
   }

@@ -148,6 +148,11 @@ public final class Planner {
   }
 
   static List<List<Integer>> replicas(Layout layout) {
+    List<List<Integer>> fresh = freshReplicas(layout);
+    return Succession.of(layout, fresh).orElse(fresh);
+  }
+
+  private static List<List<Integer>> freshReplicas(Layout layout) {
     List<List<Integer>> sets = replicaSets(layout);
     int ordinary = layout.broadcastPartition();
     int[] room = new int[sets.size()];
@@ -203,12 +208,23 @@ public final class Planner {
     // With too few nodes for all the copies there is one copy, and moving it would gain nothing.
     Comparator<Member> preference =
         Comparator.<Member>comparingInt(member -> uses.getOrDefault(member.id(), 0))
+            // Or the last sets would find only one zone that has nodes left.
+            .thenComparingLong(member -> -leastUsedInZone(member, nodes, uses))
             .thenComparingInt(Member::id);
     while (sets.size() < (nodes.size() < layout.copies() ? 1 : count)) {
       sets.add(spread(nodes, layout.copies(), preference));
       sets.getLast().forEach(node -> uses.merge(node, 1, Integer::sum));
     }
     return sets;
+  }
+
+  /** How many of its zone, itself too, are in no more sets than it is. */
+  private static long leastUsedInZone(
+      Member member, List<Member> nodes, Map<Integer, Integer> uses) {
+    return nodes.stream()
+        .filter(it -> it.failureDomain().equals(member.failureDomain()))
+        .filter(it -> uses.getOrDefault(it.id(), 0) <= uses.getOrDefault(member.id(), 0))
+        .count();
   }
 
   /**
@@ -233,10 +249,7 @@ public final class Planner {
   }
 
   private static long inCommon(List<Integer> set, Layout layout, int partition) {
-    Placement placement = layout.placements().get(partition);
-    List<Integer> nodes =
-        placement.incoming().isEmpty() ? placement.replicas() : placement.incoming();
-    return set.stream().filter(nodes::contains).count();
+    return set.stream().filter(layout.placements().get(partition).destination()::contains).count();
   }
 
   private static Stream<Member> staying(Layout layout) {

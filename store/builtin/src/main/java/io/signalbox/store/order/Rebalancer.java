@@ -211,7 +211,7 @@ final class Rebalancer {
 
   /** Each quorum of the next voters must meet each of the present ones, as Raft requires. */
   private Optional<Layout> changeVoters(Layout layout, List<Integer> wanted, GossipView view) {
-    IntPredicate isOut = node -> !view.order(node).isJoined() || !isNearTheEnd(view, node);
+    IntPredicate isOut = node -> !view.order(node).votes() || !isNearTheEnd(view, node);
     List<Integer> sharers = layout.electorate().sharers();
     Optional<Electorate> next;
     if (layout.electorate().isPairing()) {
@@ -289,16 +289,19 @@ final class Rebalancer {
   /** Of a plan that does not fit, as after a change of zones, only what has begun is carried on. */
   private static List<List<Integer>> affordable(
       Layout layout, List<List<Integer>> wanted, GossipView view) {
-    if (view.capacities().objectionTo(layout, wanted).isEmpty()) {
-      return wanted;
+    List<List<Integer>> begun =
+        IntStream.range(0, layout.partitions())
+            .mapToObj(
+                it ->
+                    layout.placements().get(it).incoming().equals(wanted.get(it))
+                        ? wanted.get(it)
+                        : layout.replicas(it))
+            .toList();
+    if (view.capacities().objectionTo(layout, wanted).isPresent()) {
+      return begun;
     }
-    return IntStream.range(0, layout.partitions())
-        .mapToObj(
-            it ->
-                layout.placements().get(it).incoming().equals(wanted.get(it))
-                    ? wanted.get(it)
-                    : layout.replicas(it))
-        .toList();
+    // A full store has no writes to lose, and waits for the move.
+    return view.isFull() ? wanted : view.capacities().nextStage(layout, begun, wanted);
   }
 
   private Optional<Layout> movePartitions(

@@ -1,8 +1,11 @@
 package io.signalbox.store.protocol;
 
 import io.signalbox.store.layout.Layout;
+import io.signalbox.store.layout.Placement;
 import io.signalbox.store.layout.Planner;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +26,9 @@ public record Capacities(Map<Integer, Message.Capacity> byNode) {
   private static final double UNEVENNESS = 1.05;
 
   private static final double MOST_FILL = 1.25;
+
+  /** A stage of a move leaves the rest of each node's room to the writes that come meanwhile. */
+  private static final double MOST_FILL_IN_A_STAGE = 0.95;
 
   /** Those of these nodes alone. */
   public static Capacities of(Collection<Message.Capacity> heard, Collection<Integer> nodes) {
@@ -54,7 +60,7 @@ public record Capacities(Map<Integer, Message.Capacity> byNode) {
    * another is as full already.
    */
   public Optional<String> objectionTo(Layout layout, List<List<Integer>> plan) {
-    long[] sizes = IntStream.range(0, layout.partitions()).mapToLong(this::sizeOf).toArray();
+    long[] sizes = sizesIn(layout);
     double fullest =
         byNode.values().stream()
             .filter(it -> it.dataBytes() > 0)
@@ -74,6 +80,41 @@ public record Capacities(Map<Integer, Message.Capacity> byNode) {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * The moves that have begun, and as many more of the plan's as leave no node full. A node has its
+   * old partitions and its new ones together until a move ends.
+   */
+  public List<List<Integer>> nextStage(
+      Layout layout, List<List<Integer>> begun, List<List<Integer>> plan) {
+    long[] sizes = sizesIn(layout);
+    Map<Integer, Long> room = new HashMap<>();
+    byNode.forEach(
+        (node, it) -> {
+          long most =
+              Math.max(
+                  (long) (MOST_FILL_IN_A_STAGE * it.dataBytes()), share(node, plan::get, sizes));
+          room.put(node, most - share(node, layout::holders, sizes));
+        });
+    List<List<Integer>> stage = new ArrayList<>(begun);
+    boolean isStill = layout.placements().stream().noneMatch(Placement::isMoving);
+    for (int partition = 0; partition < plan.size(); partition++) {
+      long size = sizes[partition];
+      List<Integer> takers = new ArrayList<>(plan.get(partition));
+      takers.removeAll(layout.holders(partition));
+      if (!begun.get(partition).equals(plan.get(partition))
+          && (isStill || takers.stream().allMatch(node -> room.getOrDefault(node, size) >= size))) {
+        isStill = false;
+        stage.set(partition, plan.get(partition));
+        takers.forEach(node -> room.computeIfPresent(node, (_, bytes) -> bytes - size));
+      }
+    }
+    return stage;
+  }
+
+  private long[] sizesIn(Layout layout) {
+    return IntStream.range(0, layout.partitions()).mapToLong(this::sizeOf).toArray();
   }
 
   /** Every node that holds anything also holds the last partition, that of the broadcast groups. */

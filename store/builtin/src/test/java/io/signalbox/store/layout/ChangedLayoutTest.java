@@ -7,15 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of members gives no old node more to hold. */
 class ChangedLayoutTest {
   private static final int PARTITIONS = 96;
 
   @Test
-  @ExpectedToFail(
-      "The replica sets are made afresh by id, so a healthy node swaps its whole share.")
   void aNewNodeTakesTheLeaversPlace() {
     Layout before = Planner.first(members("abcabc"), 3, PARTITIONS);
     List<Member> after = new ArrayList<>(members("abcabca"));
@@ -30,7 +27,6 @@ class ChangedLayoutTest {
   }
 
   @Test
-  @ExpectedToFail("The first replica sets use up the old zones.")
   void aFourthZoneGetsItsShare() {
     Layout before = Planner.first(members("abcabcabc"), 3, PARTITIONS);
 
