@@ -82,6 +82,56 @@ class AbandonedHandshakeTest {
     assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
   }
 
+  /** No later session of that client can fence it, so it must not have begun to write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteBehindAnAbandonedHandshakeForANewSessionNeverLands(boolean readsFirst) {
+    rig.network.cut("clients", "server-2");
+    Client abandoned = new Client(rig, (int) TIMEOUT.toMillis());
+    abandoned.pinging = false;
+    abandoned.beginToConnect(2);
+    if (readsFirst) {
+      abandoned.send(get("/route", false));
+    }
+    abandoned.send(set("/route", "old"));
+    rig.runFor(ofSeconds(2));
+    rig.connect(1).must(set("/route", "new"));
+
+    rig.network.healAll();
+    rig.runFor(TIMEOUT);
+
+    assertThat(abandoned.wasAnswered()).isTrue();
+    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
+  }
+
+  @Test
+  void norDoesOneThatComesAfterAnAnswerWhichItsClientHasNotTaken() {
+    Client abandoned = new Client(rig, (int) TIMEOUT.toMillis());
+    abandoned.beginToConnect(2);
+    abandoned.stopReading();
+    rig.runFor(ofSeconds(2));
+    rig.connect(1).must(set("/route", "new"));
+
+    abandoned.send(set("/route", "old"));
+    rig.runFor(TIMEOUT);
+
+    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
+  }
+
+  @Test
+  void aNewClientThatWritesBehindItsHandshakeIsServedAtItsFirstPing() {
+    Client eager = new Client(rig, (int) TIMEOUT.toMillis());
+    eager.beginToConnect(2);
+    int write = eager.send(set("/route", "eager"));
+    rig.await(eager::wasAnswered);
+
+    eager.ping();
+    rig.runFor(ofMillis(100));
+
+    assertThat(eager.hasReply(write)).isTrue();
+    assertThat(observer.call(get("/route", false)).text()).isEqualTo("eager");
+  }
+
   @Test
   void aClientThatLostEveryReplyGetsItsEarlyWriteThroughAtTheSecondTry() {
     owner.connect(1);

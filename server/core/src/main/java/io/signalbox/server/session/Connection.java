@@ -77,6 +77,11 @@ final class Connection extends Inbox implements Link.Receiver {
   private boolean isNotNode;
   private boolean retiring;
 
+  /** Whether it asked for a new session, and no write of it has been decoded. */
+  private boolean isNewAndUnwritten;
+
+  private boolean hasWrittenAhead;
+
   /** Whether a close of its session has come, be it decoded, backlogged or dropped. */
   private boolean hasAskedToClose;
 
@@ -138,6 +143,7 @@ final class Connection extends Inbox implements Link.Receiver {
     hasShortHandshake = !handshake.hasReadOnlyByte();
     idlePings = hasShortHandshake && handshake.sessionId() != 0 ? new IdlePings(this) : null;
     isSessionUnused = handshake.sessionId() == 0;
+    isNewAndUnwritten = isSessionUnused;
     greeter.accept(this, handshake);
   }
 
@@ -186,6 +192,11 @@ final class Connection extends Inbox implements Link.Receiver {
     mayBeKazoo |= ClientLibrary.mayBeKazoosLogin(call);
     isNotNode |= ClientLibrary.rulesOutNode(call, isSessionUnused);
     isSessionUnused &= call.request() instanceof Request.Auth;
+    if (isNewAndUnwritten && call.request() instanceof Request.Write) {
+      isNewAndUnwritten = false;
+      // Whatever a client sends after it has read a frame also acknowledges that frame.
+      hasWrittenAhead |= sentFrames() == 0 || (sentFrames() == 1 && link.untakenBytes() > 0);
+    }
     if (throttle instanceof Restraint restraint) {
       restraint.noteDecoded(call);
     }
@@ -286,6 +297,7 @@ final class Connection extends Inbox implements Link.Receiver {
 
   /** Begins to serve, with the answer to the handshake unless that has gone. */
   void admit(Session attached, ByteBuffer answer) {
+    hasWrittenAhead |= isNewAndUnwritten && (backloggedFrames() > 0 || link.hasUnreadInput());
     if (!earlyWelcome().wasSent()) {
       addWelcome(answer);
     }
@@ -295,6 +307,16 @@ final class Connection extends Inbox implements Link.Receiver {
     profile.showWatches(attached.watcher().held());
     enforcer.noteAdmitted(this);
     flush();
+  }
+
+  /**
+   * Tells, once, that its client may have sent a write before it was given its new session. See
+   * {@link WriteGate}.
+   */
+  boolean takeHasWrittenAhead() {
+    boolean had = hasWrittenAhead;
+    hasWrittenAhead = false;
+    return had;
   }
 
   /** Says that the session is over, in answer to the handshake, and closes. */

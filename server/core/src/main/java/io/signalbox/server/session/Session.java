@@ -163,6 +163,9 @@ final class Session extends StepQueue {
       }
       isWatcherBusy = watcher.isBusy();
     }
+    if (connection.takeHasWrittenAhead()) {
+      writeGate = new WriteGate(context.loop(), connection);
+    }
     if (writeGate != null && writeGate.isOpen()) {
       writeGate = null;
     }

@@ -9,6 +9,9 @@ import java.util.OptionalLong;
  * have given up on long ago. They go ahead once the client has shown that it read the answer. Then
  * this was its newest connection, and any later one fences it.
  *
+ * <p>Nothing fences a new session, and its handshake does not show its age. So that is suspect
+ * whenever a write was sent ahead of its answer.
+ *
  * <p>A request shows nothing, since it may have been sent behind the handshake and be as late as
  * the network likes. A ping does, and a client that waits for a reply soon sends one.
  */
