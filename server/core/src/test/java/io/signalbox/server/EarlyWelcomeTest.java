@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** A resumption is answered before its commit, if the session is sure to outlast that answer. */
@@ -193,7 +192,7 @@ class EarlyWelcomeTest {
   @ValueSource(ints = {0, 200, 500})
   void whoeverIsAnsweredKeepsItsLockForAsLongAsItTrustsIt(int syncMillis) {
     int answered = 0;
-    for (int awayMillis = 0; awayMillis < 9000; awayMillis += 300) {
+    for (int awayMillis = 0; awayMillis < 4500; awayMillis += 150) {
       Rig own = new Rig(awayMillis, 3);
       RandomGenerator random = own.simulation.random();
       own.store.setSyncTime(ofMillis(syncMillis));
@@ -216,7 +215,7 @@ class EarlyWelcomeTest {
       own.server(0).pause();
       if (holder.wasAnswered()) {
         answered++;
-        own.runFor(ofMillis(6667));
+        own.runFor(holder.lastSent.plusSeconds(10).minus(own.now()));
         assertThat(own.keys(key -> key.startsWith("n/lock"))).as("%d", awayMillis).isNotEmpty();
       }
     }
@@ -248,7 +247,7 @@ class EarlyWelcomeTest {
     moving.must(Client.setAcl("/lock", AclTest.ANN_ALL));
     moving.pinging = false;
     giveUpTwoAttempts(rig, moving);
-    rig.runFor(ofMillis(4000));
+    rig.runFor(ofMillis(1700));
     ModelStore.Hold attach = makeTheThirdAttempt(moving);
     int frames = moving.frames.size();
 
@@ -334,19 +333,38 @@ class EarlyWelcomeTest {
     assertThat(rig.connect(1).call(get("/lock", false)).text()).isEqualTo("new");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The answer rests on an earlier heartbeat, which need only last for 2T/3",
-      withExceptions = AssertionError.class)
-  void aSessionLivesForAWholeTimeoutAfterAnEarlyAnswer() {
+  @ParameterizedTest
+  @CsvSource({"0, true", "1400, true", "2500, false", "6000, false"})
+  void aSessionLivesForAWholeTimeoutAfterAnEarlyAnswer(int awayMillis, boolean isEarly) {
     Client moving = lockHolder(30_000);
     giveUpTwoAttempts(rig, moving);
-    rig.runFor(ofSeconds(6));
-    makeTheThirdAttempt(moving);
+    rig.runFor(ofMillis(awayMillis));
+    ModelStore.Hold attach = rig.store.holdNext(Rig.writesFor(moving));
+    moving.beginToConnect(0);
+    assertThat(rig.simulation.runUntil(moving::wasAnswered, ofMillis(100))).isEqualTo(isEarly);
+    if (!isEarly) {
+      attach.release();
+      rig.await(moving::wasAnswered);
+    }
     rig.server(0).kill();
-    rig.runFor(ofSeconds(29));
+    rig.runFor(moving.lastSent.plusSeconds(30).minus(rig.now()));
 
     assertThat(rig.count("sessions.expired")).as("expiries").isZero();
+  }
+
+  /** The second one's heartbeat lasts longer than others. */
+  @ParameterizedTest
+  @IntRangeSource(from = 0, to = 500, step = 100)
+  void aClientThatDiesAfterTwoAttemptsOnSlowDisksLosesItsLockInTime(int phaseMillis) {
+    Client moving = lockHolder(10_000);
+    rig.store.setSyncTime(ofMillis(500));
+    assertThat(tryToResume(moving)).isFalse();
+    rig.runFor(ofMillis(1500 + phaseMillis));
+    assertThat(tryToResume(moving)).isFalse();
+
+    rig.await(() -> rig.keys(key -> key.startsWith("n/lock")).isEmpty());
+
+    assertThat(rig.now().minus(moving.lastSent)).isBetween(ofSeconds(10), ofSeconds(15));
   }
 
   @Test

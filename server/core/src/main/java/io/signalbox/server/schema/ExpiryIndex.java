@@ -48,6 +48,13 @@ public final class ExpiryIndex {
    */
   private static final Duration LEAST_LIFE = Duration.ofSeconds(3);
 
+  /**
+   * The heartbeat of a {@linkplain HeartbeatDate#gatedBehind gated} handshake lasts this much
+   * longer, so that on slow disks it still covers its client's next attempt. Servers of 0.4 do not
+   * wait for that.
+   */
+  private static final Duration GRACE = Duration.ofMillis(750);
+
   /** The row of a session's first connection, and of every heartbeat that is no connection's. */
   public static final long SHARED_ROW = -1;
 
@@ -100,6 +107,10 @@ public final class ExpiryIndex {
       return lifetimeNanos - nanosSince.applyAsLong(dated.tickVersion());
     }
 
+    private long graceNanos() {
+      return date.isPresent() && date.get().gatedBehind() != 0 ? GRACE.toNanos() : 0;
+    }
+
     private Beat datedOnlyIfOf(long epoch) {
       return new Beat(owner, versionstamp, date.filter(it -> it.epoch() == epoch));
     }
@@ -139,7 +150,8 @@ public final class ExpiryIndex {
     public long nanosLeft(LongUnaryOperator nanosSince) {
       long leftNanos = Long.MIN_VALUE;
       for (Beat beat : beats) {
-        leftNanos = Math.max(leftNanos, beat.nanosLeft(lifetimeNanos(timeoutMillis), nanosSince));
+        long lifetimeNanos = lifetimeNanos(timeoutMillis) + beat.graceNanos();
+        leftNanos = Math.max(leftNanos, beat.nanosLeft(lifetimeNanos, nanosSince));
       }
       return leftNanos;
     }
@@ -149,11 +161,16 @@ public final class ExpiryIndex {
      * still on its way can shorten that.
      *
      * @param epoch that of the session's last connection
+     * @param hasGrace whether every server waits for the {@link #GRACE}
      */
-    public long nanosAssured(long epoch, int leastTimeoutMillis, LongUnaryOperator nanosSince) {
+    public long nanosAssured(
+        long epoch, int leastTimeoutMillis, boolean hasGrace, LongUnaryOperator nanosSince) {
       long lifetimeNanos = lifetimeNanos(leastTimeoutMillis);
       return beats.stream()
-          .mapToLong(beat -> beat.nanosAssured(epoch, lifetimeNanos, nanosSince))
+          .mapToLong(
+              beat ->
+                  beat.nanosAssured(
+                      epoch, lifetimeNanos + (hasGrace ? beat.graceNanos() : 0), nanosSince))
           .max()
           .orElse(0);
     }

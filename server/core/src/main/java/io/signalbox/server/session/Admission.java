@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -263,10 +264,10 @@ public final class Admission {
     SessionAttach.Listener listener =
         new SessionAttach.Listener() {
           @Override
-          public void mayWelcome(byte[] password, BooleanSupplier isCovered) {
+          public void mayWelcome(byte[] password, LongPredicate covers) {
             if (!early.wasSent()) {
               connection.profile().audit().admitted(id, isNew);
-              early.send(handshake.accept(timeoutMillis, id, password), timeoutMillis, isCovered);
+              early.send(handshake.accept(timeoutMillis, id, password), timeoutMillis, covers);
             }
           }
 

@@ -4,7 +4,7 @@ import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import java.nio.ByteBuffer;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /**
  * What a connection may send while its {@link SessionAttach} is being committed: the answer to the
@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
  */
 final class EarlyWelcome {
   private final Connection connection;
-  private BooleanSupplier isCovered = () -> false;
+  private LongPredicate covers = _ -> false;
   private boolean wasSent;
 
   EarlyWelcome(Connection connection) {
@@ -20,11 +20,12 @@ final class EarlyWelcome {
   }
 
   /**
-   * @param covered whether the session is sure to outlast another frame, until it is admitted
+   * @param covering whether a request that arrived at some time may be answered, until it is
+   *     admitted
    */
-  void send(ByteBuffer answer, int timeoutMillis, BooleanSupplier covered) {
+  void send(ByteBuffer answer, int timeoutMillis, LongPredicate covering) {
     wasSent = true;
-    isCovered = covered;
+    covers = covering;
     connection.addWelcome(answer);
     connection.sendWithoutLease(connection.nowNanos());
     connection.liveness().noteWelcomed(timeoutMillis);
@@ -40,7 +41,7 @@ final class EarlyWelcome {
     while (connection.nextCall() instanceof Call call
         && call.request() instanceof Request.Auth auth
         && !connection.owesPong()
-        && isCovered.getAsBoolean()
+        && covers.test(connection.oldestArrivalNanos())
         && connection.foresee(auth)) {
       connection.answer(0, Reply.EMPTY);
       connection.sendWithoutLease(connection.nowNanos());

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,9 +77,9 @@ final class SessionAttach implements UnitOfWork {
     /**
      * The handshake may be answered now. Any of the other calls may still follow.
      *
-     * @param isCovered whether another frame may be sent before then
+     * @param covers whether a request that arrived at some time may be answered before then
      */
-    void mayWelcome(byte[] password, BooleanSupplier isCovered);
+    void mayWelcome(byte[] password, LongPredicate covers);
 
     void attached(Grant grant, long version);
 
@@ -359,7 +360,9 @@ final class SessionAttach implements UnitOfWork {
 
   private long assuredNanos(SessionState state, Heartbeat heartbeat) {
     int timeoutMillis = Math.min(state.timeoutMillis(), claim.timeoutMillis);
-    return heartbeat.nanosAssured(state.epoch(), timeoutMillis, pauseDetector::nanosSinceAtMost);
+    boolean hasGrace = context.tail().format() >= Release.FORMAT_0_5;
+    return heartbeat.nanosAssured(
+        state.epoch(), timeoutMillis, hasGrace, pauseDetector::nanosSinceAtMost);
   }
 
   private boolean isSuspect(SessionState state) {
@@ -395,20 +398,26 @@ final class SessionAttach implements UnitOfWork {
       return;
     }
     LongSupplier leftNanos = assuredNanos;
-    BooleanSupplier isCovered =
-        () -> !isDone && leftNanos.getAsLong() >= Deadlines.trust(claim.timeoutMillis);
+    LongPredicate covers = nanos -> !isDone && leftNanos.getAsLong() >= promisedNanos(nanos);
     long waitNanos = claim.arrival.nanos + WORTH_WAITING.toNanos() - context.loop().nowNanos();
     context
         .loop()
         .schedule(
             Duration.ofNanos(Math.max(0, waitNanos)),
             () -> {
-              if (wanted.getAsBoolean() && isCovered.getAsBoolean()) {
+              if (wanted.getAsBoolean() && covers.test(claim.arrival.nanos)) {
                 welcomedOverEpoch =
                     OptionalLong.of(welcomedOverEpoch.orElse(offered.previousEpoch));
-                listener.mayWelcome(offered.password, isCovered);
+                listener.mayWelcome(offered.password, covers);
               }
             });
+  }
+
+  /** For how long from now an answer promises the session, if its request arrived then. */
+  private long promisedNanos(long arrivedNanos) {
+    long waitedNanos = context.loop().nowNanos() - arrivedNanos;
+    return Math.max(
+        Deadlines.trust(claim.timeoutMillis), Deadlines.timeout(claim.timeoutMillis) - waitedNanos);
   }
 
   @Override
