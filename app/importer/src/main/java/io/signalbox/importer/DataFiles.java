@@ -44,7 +44,8 @@ record DataFiles(Path snapshotFolder, Path logFolder) {
     try {
       return Files.exists(file) ? Integer.parseInt(Files.readString(file).strip()) : 0;
     } catch (NumberFormatException _) {
-      throw new CommandFailure(file + " is damaged");
+      throw new CommandFailure(
+          file + " is damaged: write in it the number that the other members have there");
     }
   }
 
@@ -54,7 +55,8 @@ record DataFiles(Path snapshotFolder, Path logFolder) {
     try {
       return Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : -1;
     } catch (NumberFormatException _) {
-      throw new CommandFailure(file + " is damaged");
+      throw new CommandFailure(
+          file + " is damaged: write in it the N of this member's line server.N");
     }
   }
 

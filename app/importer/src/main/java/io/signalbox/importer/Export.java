@@ -55,7 +55,7 @@ final class Export implements Backup.Sink {
 
   /** ZooKeeper makes a sequential name of the counter alone. */
   void addToCounters(NameOffsets offsets) {
-    items.replaceAll((_, item) -> Leap.addOffset(item, offsets));
+    items.replaceAll((_, item) -> Leap.addOffset(item, offsets).withoutFirstName());
   }
 
   /** Has {@link #write} warn of a sequential counter that does not fit, and not refuse it. */

@@ -96,8 +96,10 @@ final class LogFile implements Closeable {
     if (ahead.remaining() < HEADER_BYTES) {
       return false;
     }
-    if (ahead.getInt() != FileTxnLog.TXNLOG_MAGIC) {
-      throw new CommandFailure(path + " is damaged, or is no log of ZooKeeper's");
+    // Each record has a checksum, so any that follow a damaged header can be taken.
+    if (ahead.getInt() != FileTxnLog.TXNLOG_MAGIC && !mayBeDamaged) {
+      throw new CommandFailure(
+          path + " is damaged, or is no log of ZooKeeper's (--incomplete takes what is there)");
     }
     offset = HEADER_BYTES;
     ahead.position(HEADER_BYTES);

@@ -7,12 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With {@code --incomplete}, a damaged log ends where the damage begins. */
 class LogFileTest {
   @Test
-  @ExpectedToFail("A wrong header is refused whatever the options.")
   void oneThatHoldsOnlyZerosIsEmpty(@TempDir Path directory) throws IOException {
     try (var log = new LogFile(Files.write(directory.resolve("log.1"), new byte[4096]), true)) {
       assertThat(log.next()).isEmpty();
