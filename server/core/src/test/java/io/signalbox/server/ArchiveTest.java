@@ -210,7 +210,8 @@ class ArchiveTest {
     QuotaCache quotas = archiving.store.newQuotaCache();
     byte[] data = bigText(3).getBytes(UTF_8);
     var node =
-        List.of(new PutBack("/big", data, Acls.OPEN, Lifespan.UNLIMITED, 0, 0, 0, false, false));
+        List.of(
+            new PutBack("/big", data, Acls.OPEN, Lifespan.UNLIMITED, 0, 0, 0, false, false, null));
     archiving.store.tryToCommit(
         archiving.store.look(ReadView::version),
         List.of(view -> PutBack.transaction(node, Author.REAPER, 0, view, quotas)));

@@ -190,7 +190,8 @@ class ChangeStreamTest {
         Stream.of("/gone", "/gone/child", "/kept")
             .map(
                 path ->
-                    new PutBack(path, old, Acls.OPEN, Lifespan.UNLIMITED, 7, 3, 40, true, false))
+                    new PutBack(
+                        path, old, Acls.OPEN, Lifespan.UNLIMITED, 7, 3, 40, true, false, null))
             .toList();
     QuotaCache quotas = store.newQuotaCache();
     assertThat(

@@ -24,6 +24,7 @@ import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Progress;
+import io.signalbox.wireclient.Op;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +37,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A subtree is put back into a store that serves. */
 class UndoTest {
@@ -294,18 +294,18 @@ class UndoTest {
     archiving.catchUp();
 
     assertThat(children("/q")).contains("unused", "anew");
-    assertThat(undo.unraised()).containsExactly("/q/anew", "/q/unused");
+    assertThat(undo.unraised()).isEmpty();
     assertThat(
             PastTree.at(archiving.archive(), archiving.archive().zxidOf(before), _ -> {}).items())
         .anyMatch(
             item ->
                 item instanceof Item.Node node
                     && node.path().equals("/q/unused")
-                    && node.childrenCreated() == 0);
+                    && node.childrenCreated() == 0
+                    && node.lifespan().firstName() > 0);
   }
 
   @Test
-  @ExpectedToFail("Only a counter of zero says that a container has had no child.")
   void suchAContainerGivesOutNoNameAgain() throws IOException {
     worker.must(Client.container("/q/box"));
     before = archiving.catchUp();
@@ -359,7 +359,6 @@ class UndoTest {
   }
 
   @Test
-  @ExpectedToFail("An undo gives no node another name.")
   void aJobComesBackWhileAnotherHasItsName() {
     deleteAll();
     worker.must(create("/q", PERSISTENT), create("/q/", "other".getBytes(UTF_8), SEQUENTIAL));
@@ -368,6 +367,140 @@ class UndoTest {
     assertThat(children("/q"))
         .map(name -> worker.call(get("/q/" + name, false)).text())
         .contains("job0", "other");
+  }
+
+  @Test
+  void aJobUnderANewNameRunsOnceWhateverRunsFollowOrOverlap() {
+    deleteAll();
+    worker.must(create("/q", PERSISTENT), submit("new0"), submit("new1"));
+    Undo overlapping = undo("/q", culprits, true);
+
+    run(undo("/q", culprits, true));
+    worker.must(submit("last"));
+    assertThat(jobsIn("/q")).containsExactly("new0", "new1", "job2", "job0", "job1", "last");
+
+    worker.must(delete("/q/" + children("/q").get(3)), delete(job(0)), delete(job(1)));
+    run(overlapping);
+    run(undo("/q", culprits, true));
+    assertThat(jobsIn("/q")).containsExactly("job2", "job1", "last");
+  }
+
+  @Test
+  void itGetsItsNewNameThoughJobsAreSubmittedDuringEveryRound() {
+    deleteAll();
+    worker.must(create("/q", PERSISTENT), submit("new"));
+
+    undo("/q", culprits, false).run(OPERATOR, _ -> worker.must(submit("new")));
+
+    assertThat(jobsIn("/q")).containsOnlyOnce("job0", "job1", "job2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/", "/q", "/q/0000000000"})
+  void itsChildrenGoWithItAndNotToTheOtherJob(String path) throws IOException {
+    worker.must(create(job(0) + "/a", "a".getBytes(UTF_8), PERSISTENT));
+    worker.must(create(job(0) + "/b", "b".getBytes(UTF_8), PERSISTENT));
+    before = archiving.catchUp();
+    culprit.must(delete(job(0) + "/a"), delete(job(0) + "/b"));
+    deleteAll();
+    worker.must(create("/q", PERSISTENT), submit("new"));
+    worker.must(create(job(0) + "/a", PERSISTENT), delete(job(0) + "/a"));
+
+    long zxid = archiving.archive().zxidOf(before);
+    Undo undo = undo(new Undo.Request(path, path, zxid, culprits, false, false));
+    run(undo);
+
+    assertThat(children(job(0))).isEmpty();
+    assertThat(jobsIn("/q/" + children("/q").getLast())).containsExactly("a", "b");
+  }
+
+  @Test
+  void aCopyHasTheJobWhoseNamesakeWasConsumed() {
+    deleteAll();
+    worker.must(create("/q", PERSISTENT), submit("new"), delete(job(0)));
+
+    run(undo("/copy", culprits, false));
+
+    assertThat(jobsIn("/copy")).containsExactly("job0", "job1", "job2");
+  }
+
+  @Test
+  void aNameThatAClientChoseIsNoOtherJobsThoughItEndsInDigits() {
+    deleteAll();
+    worker.must(create("/q", PERSISTENT), create(job(2), "anew".getBytes(UTF_8), PERSISTENT));
+    worker.must(delete(job(2)));
+
+    run(undo("/q", culprits, false));
+
+    assertThat(jobsIn("/q")).containsExactly("job0", "job1");
+  }
+
+  @Test
+  void aJobThatWasSubmittedAgainWithItsLatestDataAndConsumedStaysGone() {
+    worker.must(set(job(0), "amended"));
+    deleteAll();
+    worker.must(create("/q", PERSISTENT), submit("amended"), delete(job(0)));
+
+    run(undo("/q", culprits, false));
+
+    assertThat(jobsIn("/q")).containsExactly("job1", "job2");
+  }
+
+  @Test
+  void aLeaseThatWasMadeAgainAndHasEndedStaysAway() throws IOException {
+    worker.must(Client.withTtl("/q/lease", Duration.ofSeconds(5)));
+    before = archiving.catchUp();
+    culprit.must(delete("/q/lease"));
+    worker.must(Client.withTtl("/q/lease", Duration.ofSeconds(5)));
+    awaitReaper();
+
+    run(undo("/q", culprits, false));
+
+    assertThat(children("/q")).doesNotContain("lease");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/q", "/copy"})
+  void aSecondOverwriteUndoesOnlyTheChosenSessionsSetsSinceTheFirst(String to) {
+    culprit.must(set(job(0), "wrong"), delete(job(1)));
+    run(undo(to, culprits, true));
+    worker.must(times(3, i -> set(to + "/000000000" + i, "done")));
+    culprit.must(set(to, "wrong"));
+
+    run(undo(to, culprits, true));
+
+    assertThat(jobsIn(to)).containsExactly("done", "done", "done");
+    assertThat(worker.call(exists(to, false)).stat().getVersion()).isGreaterThan(1);
+    assertThat(worker.call(exists(to, false)).stat().getDataLength()).isZero();
+  }
+
+  @Test
+  void aContainerThatWasMadeAnewSkipsItsOldNamesInEveryCopyToo() throws IOException {
+    Regions regions = new Regions(rig).start().catchUp();
+    worker.must(Client.container("/q/box"));
+    String given = worker.call(create("/q/box/", SEQUENTIAL | EPHEMERAL)).path();
+    before = archiving.catchUp();
+    culprit.must(Client.multi(delete(given), delete("/q/box")));
+    worker.must(Client.container("/q/box"));
+
+    run(undo("/q", culprits, false));
+    Rig loaded = new Rig(1);
+    assertThat(new Copy(rig).finish().load(loaded)).isCompleted();
+    loaded.runFor(Duration.ofSeconds(30));
+
+    assertThat(loaded.connect(0).call(create("/q/box/", SEQUENTIAL)).path()).isGreaterThan(given);
+    assertThat(worker.call(create("/q/box/", SEQUENTIAL)).path()).isGreaterThan(given);
+    assertThat(regions.promote().loss().isNothing()).isTrue();
+  }
+
+  private static Op submit(String job) {
+    return create("/q/", job.getBytes(UTF_8), SEQUENTIAL);
+  }
+
+  private List<String> jobsIn(String queue) {
+    return children(queue).stream()
+        .map(name -> worker.call(get(queue + "/" + name, false)).text())
+        .toList();
   }
 
   private void awaitReaper() {

@@ -172,7 +172,7 @@ public final class HistoryCommand implements Callable<Integer> {
       case NodeChange.DataSet _ -> "setData";
       case NodeChange.AclSet _ -> "setAcl";
       case NodeChange.Deleted _ -> "delete";
-      case NodeChange.CounterRaised _ -> "skip";
+      case NodeChange.CounterRaised _, NodeChange.FirstNameSet _ -> "skip";
       case NodeChange.MadePersistent _ -> "persist";
       case NodeChange.RulesSet _ -> throw new IllegalArgumentException("an order changes no node");
     };
@@ -185,6 +185,7 @@ public final class HistoryCommand implements Callable<Integer> {
           "  (" + bytes + (it.owner() == 0 ? " bytes)" : " bytes, ephemeral)");
       case NodeChange.DataSet _ -> "  (" + bytes + " bytes)";
       case NodeChange.CounterRaised(long by) -> "  (" + by + " sequential names)";
+      case NodeChange.FirstNameSet(long number) -> "  (the sequential names below " + number + ")";
       default -> change.author().kind() == Author.Kind.SESSION_END ? "  (its session ended)" : "";
     };
   }

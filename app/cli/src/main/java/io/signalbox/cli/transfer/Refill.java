@@ -16,6 +16,7 @@ import io.signalbox.store.StoreOperator;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.stream.StreamSupport;
 
 /**
  * The items of a lost tree, with which to fill an empty store.
@@ -34,7 +35,7 @@ record Refill(long zxid, Optional<Instant> date, Iterable<Item> items, TakenSeat
       Recovery.Plan plan = fit(intended, lastZxid, target.blocking().look(ReadView::version));
       int format = markFormat(target, configuration);
       NameOffsets kept = plan.ancestryIn(format).nameOffsets();
-      Iterable<Item> served = plan.isMove() ? items : new WithoutClients(items);
+      Iterable<Item> served = plan.isMove() ? itemsIn(format) : new WithoutClients(itemsIn(format));
       // The inventory keeps the items' own zxid, by which sessions are judged.
       Inventory inventory = Inventory.of(zxid, new RaisedItems(served.iterator(), plan, kept));
       inventory.noteSeats(plan.isMove() ? seats : TakenSeats.NONE);
@@ -105,5 +106,12 @@ record Refill(long zxid, Optional<Instant> date, Iterable<Item> items, TakenSeat
                 + " machine, give this cluster's last zxid with --above")
             .formatted(reached));
     return plan.above(reached);
+  }
+
+  private Iterable<Item> itemsIn(int format) {
+    return format >= Release.FORMAT_0_5
+        ? items
+        : () ->
+            StreamSupport.stream(items.spliterator(), false).map(Item::withoutFirstName).iterator();
   }
 }

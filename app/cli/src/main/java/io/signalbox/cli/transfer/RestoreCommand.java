@@ -31,6 +31,7 @@ import picocli.CommandLine.Spec;
     name = "restore",
     customSynopsis = {
       "signalbox restore [OPTIONS] FILE",
+      "       signalbox restore [OPTIONS] FILE --path P [--to Q]",
       "       signalbox restore [OPTIONS] --archive DIR --at T",
       "       signalbox restore [OPTIONS] --archive DIR --at T --path P [--to Q]"
     },
@@ -39,7 +40,8 @@ import picocli.CommandLine.Spec;
           + " go on above those that a lost cluster may have given out. No client is served until"
           + " all is there.",
       "With --path, puts one subtree back into a serving cluster. In place, it undoes only the"
-          + " deletions that you choose, and without a choice it lists who deleted how many.",
+          + " deletions that you choose, and without a choice it lists who deleted how many."
+          + " From a backup it creates every node that is missing.",
       "It checks the files first. If it is interrupted, run it again.",
       OpenArchive.MOMENTS
     })
@@ -75,8 +77,11 @@ public final class RestoreCommand implements Runnable {
     require((file == null) != (archive == null), "Give either FILE or --archive");
     require((archive == null) == (at == null), "Give --archive and --at together");
     require(
-        archive != null || !(subtree.hasPath() || subtree.isDryRun() || crossesGaps),
-        "--path, --dry-run and --across-gap need --archive");
+        archive != null || !(subtree.needsArchive() || crossesGaps),
+        "--deleted-by, --deleted-until, --overwrite and --across-gap need --archive");
+    require(
+        archive != null || subtree.hasPath() || !subtree.isDryRun(),
+        "--dry-run needs --path or --archive");
     require(
         subtree.hasPath() || !subtree.needsPath(),
         "--to, --deleted-by, --deleted-until and --overwrite need --path");
@@ -84,8 +89,20 @@ public final class RestoreCommand implements Runnable {
     require(
         !subtree.hasPath() || !recovery.isGiven(),
         "--above, --counter-margin and --down-for do not go with --path");
+    require(
+        !subtree.hasPath() || !recovery.isPlannedMove(), "--planned-move does not go with --path");
+
     Report report = new Report();
-    if (file instanceof Path backup) {
+    if (file instanceof Path backup && subtree.hasPath()) {
+      var _ =
+          BackupFile.read(
+              backup,
+              it -> {
+                subtree.run(it.get(), cluster.configuration(), report);
+                return true;
+              });
+      return;
+    } else if (file instanceof Path backup) {
       report.say(
           "Restored and verified " + BackupFile.read(backup, it -> fill(backup, it, report)));
       return;

@@ -6,6 +6,7 @@ import io.signalbox.cli.archive.OpenArchive;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.common.Table;
 import io.signalbox.cli.config.Configuration;
+import io.signalbox.server.archive.BackupUndo;
 import io.signalbox.server.archive.Deletions;
 import io.signalbox.server.archive.Subtree;
 import io.signalbox.server.archive.Undo;
@@ -14,6 +15,7 @@ import io.signalbox.server.archive.When;
 import io.signalbox.server.inspect.Ids;
 import io.signalbox.server.inspect.InspectionFailure;
 import io.signalbox.server.schema.Author;
+import io.signalbox.server.transfer.BackupReader;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.time.InstantSource;
@@ -30,6 +32,8 @@ import picocli.CommandLine.Option;
 final class SubtreeRestore {
   /** Of each kind, unless it is a dry run. */
   private static final int MAX_LISTED = 100;
+
+  private static final String DRY_RUN = "This was a dry run, and nothing was changed";
 
   @Option(
       names = "--path",
@@ -77,7 +81,11 @@ final class SubtreeRestore {
 
   /** Whether an option is given that means nothing without a path. */
   boolean needsPath() {
-    return typedTarget != null || !sessions.isEmpty() || until != null || overwrite;
+    return typedTarget != null || needsArchive();
+  }
+
+  boolean needsArchive() {
+    return !sessions.isEmpty() || until != null || overwrite;
   }
 
   void run(
@@ -95,6 +103,7 @@ final class SubtreeRestore {
                   && (!overwrite
                       || undo.deleters().stream().anyMatch(it -> it.author().session() != 0));
       List<String> raised = undo.raised();
+      List<String> displaced = undo.displaced();
       if (mustChoose || isDryRun) {
         listDeleters(undo.deleters());
       }
@@ -104,12 +113,16 @@ final class SubtreeRestore {
         askForChoice(request);
       } else if (isDryRun) {
         list(planned, Verdict.CREATE, "would be created");
+        list(displaced, "would get new names, since other jobs have theirs");
         list(planned, Verdict.OVERWRITE, "differ, and would be overwritten");
         list(raised, "were made anew, and would skip their old sequential names");
         listTheRest(planned, undo);
-        report.say("This was a dry run, and nothing was changed");
+        report.say(DRY_RUN);
       } else {
         undo.run(operator(), report);
+        list(
+            displaced.stream().map(path -> path + " as " + undo.targetOf(path)).toList(),
+            "have got new names, since other jobs have theirs");
         list(planned, Verdict.OVERWRITE, "differed, and were overwritten");
         list(raised, "were made anew, and now skip their old sequential names");
         listTheRest(undo.verdicts(), undo);
@@ -124,14 +137,54 @@ final class SubtreeRestore {
     }
   }
 
-  private Undo.Request request(OpenArchive open, When at, boolean crossesGaps) {
-    String path = OpenArchive.nodePath(requireNonNull(typedPath));
+  void run(BackupReader backup, Configuration configuration, Report report) {
+    String to = destination();
+    try (Target target = new Target(configuration)) {
+      var undo = new BackupUndo(target.blocking(), backup, path(), to, InstantSource.system());
+      List<BackupUndo.Result> results = undo.run(isDryRun ? null : operator(), report);
+      Map<Verdict, List<String>> places =
+          results.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      BackupUndo.Result::verdict,
+                      Collectors.mapping(BackupUndo.Result::place, Collectors.toList())));
+      list(places, Verdict.CREATE, isDryRun ? "would be created" : "were created");
+      list(
+          results.stream()
+              .filter(BackupUndo.Result::isRenamed)
+              .map(it -> it.path() + " as " + it.place())
+              .toList(),
+          "get new names, since other jobs have theirs");
+      list(places, Verdict.DIFFERS, "differ, and are left as they are");
+      list(places, Verdict.STAYS_DELETED, "stay deleted, since their TTL has run out");
+      listWithoutParentOrOwner(places, undo.ephemerals());
+      Report.warn(
+          "a backup cannot tell which of its jobs have been consumed since: those come back too");
+      report.say(
+          isDryRun
+              ? DRY_RUN
+              : "Restored %s as of zxid 0x%x".formatted(Table.cell(to), backup.zxid()));
+    }
+  }
+
+  private String path() {
+    return OpenArchive.nodePath(requireNonNull(typedPath));
+  }
+
+  private String destination() {
+    String path = path();
     String to = typedTarget == null ? path : OpenArchive.nodePath(typedTarget);
     if (!to.equals(path) && (Subtree.contains(path, to) || Subtree.contains(to, path))) {
       throw new CommandFailure("--to must lie neither under --path nor above it");
     } else if (!to.equals(path) && Subtree.contains("/zookeeper", to)) {
       throw new CommandFailure("--to must not lie in /zookeeper");
     }
+    return to;
+  }
+
+  private Undo.Request request(OpenArchive open, When at, boolean crossesGaps) {
+    String path = path();
+    String to = destination();
     var choice =
         new Deletions.Choice(
             sessions.stream().map(SubtreeRestore::session).collect(Collectors.toSet()),
@@ -181,17 +234,21 @@ final class SubtreeRestore {
   private void listTheRest(Map<Verdict, List<String>> verdicts, Undo undo) {
     listDiffering(verdicts);
     list(verdicts, Verdict.STAYS_DELETED, "stay deleted, since their deletion was not selected");
-    list(verdicts, Verdict.HAS_NO_PARENT, "stay deleted, since their parent does, or is ephemeral");
+    listWithoutParentOrOwner(verdicts, undo.ephemerals());
     list(
         undo.unraised(),
-        "are containers that have had no child, and will give out old sequential names again");
-    if (undo.ephemerals() > 0) {
-      System.out.printf("Ephemeral nodes that are left out: %,d%n", undo.ephemerals());
-    }
+        "are containers that have had no child, and will give out old sequential names again, since 0.5 is not confirmed");
     if (undo.selectedButYounger() > 0) {
       Report.warn(
           "%,d of the selected deletions were of nodes that were made after --at, and are not undone"
               .formatted(undo.selectedButYounger()));
+    }
+  }
+
+  private void listWithoutParentOrOwner(Map<Verdict, List<String>> verdicts, int ephemerals) {
+    list(verdicts, Verdict.HAS_NO_PARENT, "stay deleted, since their parent does, or is ephemeral");
+    if (ephemerals > 0) {
+      System.out.printf("Ephemeral nodes that are left out: %,d%n", ephemerals);
     }
   }
 
@@ -200,7 +257,7 @@ final class SubtreeRestore {
         verdicts,
         Verdict.DIFFERS,
         overwrite
-            ? "differ, but are of another kind now (ephemeral, container, TTL or persistent), or have just been set"
+            ? "differ, but are of another kind now (ephemeral, container, TTL or persistent), or have been set since a restore began to overwrite"
             : "differ, and are left as they are without --overwrite");
   }
 

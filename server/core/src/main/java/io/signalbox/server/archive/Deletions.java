@@ -21,6 +21,8 @@ public final class Deletions {
    * @param sessions empty for any client's
    */
   public record Choice(Set<Long> sessions, Optional<When> until) {
+    public static final Choice NONE = new Choice(Set.of(), Optional.empty());
+
     public boolean isMade() {
       return !sessions.isEmpty() || until.isPresent();
     }
@@ -82,6 +84,11 @@ public final class Deletions {
     Moment moment = new Moment(deletion.zxid(), deletion.millis());
     Author author = deletion.author();
     deleters.merge(author.session(), new Deleter(author, 1, moment, moment), Deleter::plus);
+  }
+
+  /** The node was a lease, and was made again, and that one's time has run out. */
+  void noteLapse(String path) {
+    fates.replace(path, Fate.SELECTED, Fate.REAPED);
   }
 
   /** A restore has put the node back, so its next deletion decides afresh. */

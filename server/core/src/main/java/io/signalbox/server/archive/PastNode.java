@@ -5,6 +5,7 @@ import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Items;
+import io.signalbox.server.tree.PutBack;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -47,24 +48,37 @@ record PastNode(Node state, @Nullable Author creator) {
     return identity().owner() != 0;
   }
 
-  /** Its counter must stay zero: any other says that it has had a child, and has it reaped. */
-  boolean isUnusedContainer() {
-    return identity().lifespan().equals(Lifespan.CONTAINER) && state.children().created() == 0;
-  }
-
   Highest numbers() {
-    return new Highest(
-        state.content().version(), identity().aversion(), state.children().created());
+    return new Highest(state.content().version(), identity().aversion(), state.nextName());
   }
 
   PastNode numbered(Highest numbers) {
     Node.Content content = state.content();
-    long names = numbers.counter - state.children().created();
-    return with(
+    Node node =
         state
             .with(identity().withAcl(identity().acl(), numbers.aversion))
-            .with(Node.Content.of(content.mzxid(), content.mtime(), numbers.version, data()))
-            .with(state.children().skipping(names, state.pzxid())));
+            .with(Node.Content.of(content.mzxid(), content.mtime(), numbers.version, data()));
+    return with(
+        node.isUnusedContainer()
+            ? node.withFirstName(numbers.counter)
+            : node.with(node.children().skipping(numbers.counter - node.nextName(), node.pzxid())));
+  }
+
+  /** What makes it again, with other numbers. */
+  PutBack creation(
+      String path, Highest numbers, boolean awaitsChildren, @Nullable String formerPath) {
+    boolean isUnused = state.isUnusedContainer();
+    return new PutBack(
+        path,
+        data(),
+        identity().acl(),
+        isUnused ? Lifespan.ofContainer(numbers.counter) : identity().lifespan().plain(),
+        numbers.version,
+        numbers.aversion,
+        isUnused ? 0 : numbers.counter,
+        false,
+        awaitsChildren,
+        formerPath);
   }
 
   boolean hasDataAndAclOf(PastNode other) {

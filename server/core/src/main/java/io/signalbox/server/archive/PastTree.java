@@ -69,8 +69,6 @@ public record PastTree(
             new Highest(
                 reached.version() == own.version() ? own.version() : next.version(),
                 reached.aversion() == own.aversion() ? own.aversion() : next.aversion(),
-                reached.counter() == own.counter() || node.isUnusedContainer()
-                    ? own.counter()
-                    : next.counter()));
+                reached.counter() == own.counter() ? own.counter() : next.counter()));
   }
 }

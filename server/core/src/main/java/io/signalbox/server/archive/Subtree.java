@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The nodes at and under one path, in memory: a base's, and then as each change leaves them. */
 public final class Subtree {
@@ -40,6 +42,15 @@ public final class Subtree {
 
   Map<String, PastNode> nodes() {
     return nodes;
+  }
+
+  List<String> levelByLevel() {
+    return nodes.keySet().stream()
+        .collect(Collectors.groupingBy(Paths::depth, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .flatMap(level -> level.stream().sorted())
+        .toList();
   }
 
   /** Of all the nodes that have been at the path since the base. */

@@ -5,11 +5,14 @@ import io.signalbox.server.archive.UndoPlan.Verdict;
 import io.signalbox.server.quota.QuotaCache;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Author;
+import io.signalbox.server.schema.ChangeStream;
+import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StreamPosition;
 import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.schema.UndoNote;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Progress;
 import io.signalbox.server.transfer.TransferFailure;
@@ -21,13 +24,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +46,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Undo {
   private static final int BATCHES_A_ROUND = 8;
-  private static final int BATCH_BYTES = 128 * 1024;
+  static final int BATCH_BYTES = 128 * 1024;
 
   /** Outlasts a failover of either store. */
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  static final Duration PATIENCE = Duration.ofSeconds(60);
 
   /**
    * What the operator asks for.
@@ -63,8 +69,36 @@ public final class Undo {
       return path.equals(to);
     }
 
+    /** The path, or its parent if that may be its queue. */
+    String widePath() {
+      return Paths.looksNumbered(path) ? Paths.parent(path) : path;
+    }
+
     String targetOf(String source) {
       return isInPlace() ? source : to + source.substring(path.length());
+    }
+
+    void requireRestorable(Set<String> paths, int ephemerals) {
+      if (paths.isEmpty()) {
+        throw new TransferFailure(
+            "%s %s at zxid 0x%x"
+                .formatted(path, ephemerals > 0 ? "was ephemeral" : "did not exist", zxid));
+      }
+      for (String each : paths) {
+        if (!Paths.isValid(targetOf(each))) {
+          throw new TransferFailure("%.200s would be too long under --to".formatted(each));
+        }
+      }
+    }
+
+    /** Whether the target could be created. It may miss. */
+    boolean hasParent(ReadView view) {
+      Node parent = view.node(to.equals(Paths.ROOT) ? Paths.ROOT : Paths.parent(to));
+      return parent.exists() && parent.identity().owner() == 0;
+    }
+
+    String lackOfParent() {
+      return "%s is missing or ephemeral: restore or create that first".formatted(Paths.parent(to));
     }
 
     String sourceOf(String target) {
@@ -105,15 +139,17 @@ public final class Undo {
     this.stream = archive.stream();
     this.branch = archive.branch();
     Subtree source = new Subtree(request.path);
-    Subtree target = new Subtree(request.to);
+    Subtree target = new Subtree(request.isInPlace() ? request.widePath() : request.to);
+    Subtree original =
+        request.isInPlace() || !request.choice.isMade() ? target : new Subtree(request.widePath());
     List<Gap> gaps = archive.gapsAfter(request.zxid);
     if (gaps.isEmpty()) {
       position = request.zxid;
-      archive.replay(position, List.of(source, target));
+      archive.replay(position, Stream.of(source, original, target).distinct().toList());
     } else if (request.crossesGaps) {
       position = archive.zxidOf(When.zxid(archive.end().zxid()));
       archive.replay(request.zxid, List.of(source));
-      archive.replay(position, List.of(target));
+      archive.replay(position, Stream.of(original, target).distinct().toList());
     } else {
       throw new TransferFailure(
           ("the archive has %s, so it cannot tell which jobs were consumed, or how high versions"
@@ -121,8 +157,9 @@ public final class Undo {
               .formatted(gaps.getFirst()));
     }
     ephemerals = source.dropEphemerals();
-    requireRestorable(source.nodes().keySet());
-    plan = new UndoPlan(request, source, target);
+    request.requireRestorable(source.nodes().keySet(), ephemerals);
+    NameOffsets offsets = store.look(view -> NameOffsets.in(view.get(ChangeStream.markers())));
+    plan = new UndoPlan(request, source, original, target, offsets);
     readArchiveThrough(archive.end().zxid());
     catchUp();
     if (request.choice.until().filter(it -> it.isZxid() && it.value() > position).isPresent()) {
@@ -153,14 +190,27 @@ public final class Undo {
 
   /** The paths that somebody has made anew, and whose counters are still to be raised. */
   public List<String> raised() {
-    return plan.startedAgain(false);
+    return plan.startedAgain(true);
   }
 
   /**
-   * The containers that have had no child, and so will give out names again that their path has.
+   * The containers that have had no child, and in the format of 0.4 cannot skip their old names.
    */
   public List<String> unraised() {
-    return plan.startedAgain(true);
+    return plan.startedAgain(false);
+  }
+
+  /** The paths of the jobs that are to come back under new names, since others have theirs. */
+  public List<String> displaced() {
+    return plan.verdicts().entrySet().stream()
+        .filter(each -> each.getValue() == Verdict.CREATE && plan.isDisplaced(each.getKey()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Where the node that had the path belongs now. */
+  public String targetOf(String path) {
+    return plan.targetOf(path);
   }
 
   /** How many nodes have been put back since it was made. */
@@ -179,13 +229,14 @@ public final class Undo {
         .forEach(
             (path, verdict) -> {
               var _ = plan.step(path, verdict);
-              paths.computeIfAbsent(verdict, _ -> new ArrayList<>()).add(request.targetOf(path));
+              paths.computeIfAbsent(verdict, _ -> new ArrayList<>()).add(plan.targetOf(path));
             });
     return paths;
   }
 
   /** Returns once nothing is left to do. */
-  public void run(Author author, Consumer<Progress> progress) {
+  public void run(Author operator, Consumer<Progress> progress) {
+    Author author = new UndoNote(request.overwrites, OptionalLong.empty()).by(operator);
     for (var due = due(); !due.isEmpty(); due = due()) {
       catchUp();
       while (!due.isEmpty()) {
@@ -207,12 +258,13 @@ public final class Undo {
     List<List<PutBack>> batches = new ArrayList<>();
     int depth = Paths.depth(due.getFirst().getKey());
     long bytes = batchBytes;
+    Set<String> paths = new HashSet<>();
     while (!due.isEmpty()
         && Paths.depth(due.getFirst().getKey()) == depth
         && (bytes < batchBytes || batches.size() < BATCHES_A_ROUND)) {
       Map.Entry<String, Verdict> next = due.remove();
       PutBack step = plan.step(next.getKey(), next.getValue()).orElse(null);
-      if (step != null && plan.hasParent(next.getKey())) {
+      if (step != null && plan.hasParent(next.getKey()) && paths.add(step.path())) {
         if (bytes >= batchBytes) {
           batches.add(new ArrayList<>());
           bytes = 0;
@@ -266,9 +318,7 @@ public final class Undo {
                     + " gap from there on, or is of another cluster")
                 .formatted(archive.end()));
       } else if (!look.hasParent) {
-        throw unfinished(
-            "%s is missing or ephemeral: restore or create that first"
-                .formatted(Paths.parent(request.to)));
+        throw unfinished(request.lackOfParent());
       }
       long archived = look.state.cursor().orElseThrow().zxid();
       if (position < archived) {
@@ -289,8 +339,7 @@ public final class Undo {
   }
 
   private Look look(ReadView view) {
-    Node parent = view.node(request.to.equals(Paths.ROOT) ? Paths.ROOT : Paths.parent(request.to));
-    return new Look(StreamState.in(view), parent.exists() && parent.identity().owner() == 0);
+    return new Look(StreamState.in(view), request.hasParent(view));
   }
 
   private void readArchiveThrough(long zxid) {
@@ -301,20 +350,6 @@ public final class Undo {
     }
     archive.read(When.zxid(position), When.zxid(zxid), plan::apply);
     position = zxid;
-  }
-
-  private void requireRestorable(Set<String> paths) {
-    if (paths.isEmpty()) {
-      throw new TransferFailure(
-          "%s %s at zxid 0x%x"
-              .formatted(
-                  request.path, ephemerals > 0 ? "was ephemeral" : "did not exist", request.zxid));
-    }
-    for (String path : paths) {
-      if (!Paths.isValid(request.targetOf(path))) {
-        throw new TransferFailure("%.200s would be too long under --to".formatted(path));
-      }
-    }
   }
 
   private Instant patienceFromNow() {

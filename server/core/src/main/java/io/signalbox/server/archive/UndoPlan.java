@@ -7,18 +7,17 @@ import io.signalbox.server.archive.Deletions.Fate;
 import io.signalbox.server.archive.PastNode.Highest;
 import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.Lifespan;
+import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.schema.Paths;
+import io.signalbox.server.schema.UndoNote;
 import io.signalbox.server.tree.PutBack;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +42,11 @@ public final class UndoPlan {
   private final Undo.Request request;
   private final Map<String, PastNode> then;
   private final Subtree target;
+
+  /** The subtree at its own path, if its namesakes matter. Otherwise it is the target. */
+  private final Subtree original;
+
+  private final Namesakes namesakes;
   private final Deletions deletions;
 
   /** The paths of {@link #then}, level by level. */
@@ -60,29 +64,30 @@ public final class UndoPlan {
   /** As of the last {@link #verdicts}. */
   private final Set<String> parentsOfWanted = new HashSet<>();
 
-  /** The paths at which another job is, which only has the name of the one that was there. */
-  private final Set<String> namesakes = new HashSet<>();
+  /** Those that clients have written since an earlier run began to overwrite. That stands too. */
+  private final Set<String> setSinceOverwrite = new HashSet<>();
 
+  private boolean wasOverwritten;
   private Deletions deletedCopies;
   private boolean hasBegun;
-  private boolean mayMakePersistent;
+  private boolean maySetLifespans;
   private long selectedButYounger;
   private long created;
 
-  UndoPlan(Undo.Request request, Subtree source, Subtree target) {
+  UndoPlan(
+      Undo.Request request, Subtree source, Subtree original, Subtree target, NameOffsets offsets) {
     this.request = request;
     this.then = source.nodes();
     this.target = target;
+    this.original = original;
+    this.namesakes = new Namesakes(then, request.zxid(), original, offsets);
     this.deletions = new Deletions(request.choice());
     this.deletedCopies = new Deletions(request.choice());
-    this.paths =
-        then.keySet().stream()
-            .collect(Collectors.groupingBy(Paths::depth, TreeMap::new, Collectors.toList()))
-            .values()
-            .stream()
-            .flatMap(level -> level.stream().sorted())
-            .toList();
-    target.keepHighestOnlyAt(path -> then.containsKey(request.sourceOf(path)));
+    this.paths = source.levelByLevel();
+    original.keepHighestOnlyAt(path -> path.equals(request.widePath()) || namesakes.isPlace(path));
+    if (!request.isInPlace()) {
+      target.keepHighestOnlyAt(path -> then.containsKey(request.sourceOf(path)));
+    }
   }
 
   Deletions deletions() {
@@ -111,50 +116,86 @@ public final class UndoPlan {
    * @param format the store's
    */
   void begin(int format) {
-    mayMakePersistent = format >= Release.FORMAT_0_5;
+    maySetLifespans = format >= Release.FORMAT_0_5;
     hasBegun = true;
     if (request.overwrites()) {
       paths.stream()
           .filter(path -> now(path) instanceof PastNode it && compare(path, it) == Verdict.DIFFERS)
+          .filter(path -> !setSinceOverwrite.contains(path))
           .forEach(toOverwrite::add);
     }
   }
 
+  /** Where a node of that moment belongs now. */
+  String targetOf(String path) {
+    return request.isInPlace() ? namesakes.placeOf(path) : request.targetOf(path);
+  }
+
+  /** Whether another job has its name. */
+  boolean isDisplaced(String path) {
+    return request.isInPlace() && namesakes.isDisplaced(path);
+  }
+
   void apply(NodeChange change) {
-    target.apply(change);
-    if (change.author().kind() == Author.Kind.RESTORE
-        && change.effect() instanceof NodeChange.Created) {
-      deletions.noteReturn(change.path());
-    } else if (isNamesake(change)) {
-      namesakes.add(change.path());
-    } else if (isDeletion(change)
-        && then.containsKey(change.path())
-        && !namesakes.remove(change.path())) {
-      boolean isOfSuccessor =
-          deletions.isGone(change.path()) && deletions.fateOf(change.path()) == Fate.REAPED;
-      selectedButYounger += isOfSuccessor && !hasBegun && request.choice().selects(change) ? 1 : 0;
-      deletions.note(change.path(), change, !hasBegun);
+    Optional<String> source = namesakes.follow(change);
+    if (source.isPresent()) {
+      noteInOriginal(source.get(), change);
     } else if (isDeletion(change) && !hasBegun && Subtree.contains(request.path(), change.path())) {
       selectedButYounger += request.choice().selects(change) ? 1 : 0;
-    } else if (isSet(change)
-        && then.containsKey(change.path())
-        && deletions.fateOf(change.path()) == Fate.NEVER_DELETED) {
-      setSince.add(change.path());
     }
-    if (!Subtree.contains(request.to(), change.path())) {
-      return;
+    target.apply(change);
+    if (original != target) {
+      original.apply(change);
     }
-    String path = request.sourceOf(change.path());
+    if (request.isInPlace()) {
+      source.ifPresent(path -> noteInTarget(path, change));
+    } else if (Subtree.contains(request.to(), change.path())) {
+      noteInTarget(request.sourceOf(change.path()), change);
+    }
+  }
+
+  private void noteInOriginal(String path, NodeChange change) {
+    if (change.author().kind() == Author.Kind.RESTORE
+        && change.effect() instanceof NodeChange.Created) {
+      deletions.noteReturn(path);
+    } else if (isDeletion(change)) {
+      boolean isOfSuccessor = deletions.isGone(path) && deletions.fateOf(path) == Fate.REAPED;
+      selectedButYounger += isOfSuccessor && !hasBegun && request.choice().selects(change) ? 1 : 0;
+      deletions.note(path, change, !hasBegun);
+      if (change.author().kind() == Author.Kind.REAPER
+          && hasTtl(then.get(path))
+          && hasTtl(original.nodes().get(change.path()))) {
+        deletions.noteLapse(path);
+      }
+    } else if (isSet(change) && deletions.fateOf(path) == Fate.NEVER_DELETED) {
+      setSince.add(path);
+    }
+  }
+
+  private void noteInTarget(String path, NodeChange change) {
     if (change.author().kind() == Author.Kind.RESTORE) {
       toOverwrite.remove(path);
+      // A run of 0.4 left no note.
+      wasOverwritten |= UndoNote.of(change.author()).overwrites() || isSet(change);
       created += hasBegun && change.effect() instanceof NodeChange.Created ? 1 : 0;
       if (!request.isInPlace()) {
         copied.add(path);
       }
-    } else if (isDeletion(change) && path.equals(request.path()) && !hasBegun) {
+    } else if (!(change.effect() instanceof NodeChange.Deleted)) {
+      if (wasOverwritten && !request.choice().selects(change) && then.containsKey(path)) {
+        setSinceOverwrite.add(path);
+      } else {
+        setSinceOverwrite.remove(path);
+      }
+    } else if (isDeletion(change)
+        && !request.isInPlace()
+        && path.equals(request.path())
+        && !hasBegun) {
       // An earlier copy has been thrown away whole.
       copied.clear();
       deletedCopies = new Deletions(request.choice());
+      setSinceOverwrite.clear();
+      wasOverwritten = false;
     } else if (isDeletion(change) && copied.contains(path)) {
       deletedCopies.note(path, change, false);
     }
@@ -189,27 +230,58 @@ public final class UndoPlan {
   Optional<PutBack> step(String path, Verdict verdict) {
     PastNode old = requireNonNull(then.get(path));
     PastNode now = now(path);
-    String to = request.targetOf(path);
-
-    boolean creates = now == null && verdict == Verdict.CREATE && fateOf(path) != Fate.CONSUMED;
-    boolean overwrites =
-        now != null && verdict == Verdict.OVERWRITE && compare(path, now) == Verdict.OVERWRITE;
-    boolean raises = now != null && hasStartedAgain(path, now) && !now.isUnusedContainer();
-    if (!creates && !overwrites && !raises) {
+    if (now == null) {
+      boolean creates = verdict == Verdict.CREATE && fateOf(path) != Fate.CONSUMED;
+      return creates ? Optional.of(creation(path, old)) : Optional.empty();
+    }
+    boolean overwrites = verdict == Verdict.OVERWRITE && compare(path, now) == Verdict.OVERWRITE;
+    boolean raises = hasStartedAgain(path, now) && canSkipNames(now);
+    if (!overwrites && !raises) {
       return Optional.empty();
     }
     Highest next = highestAt(path).next();
     return Optional.of(
         new PutBack(
-            to,
-            creates || overwrites ? old.data() : null,
+            targetOf(path),
+            overwrites ? old.data() : null,
             old.identity().acl(),
             old.identity().lifespan(),
             next.version(),
             next.aversion(),
-            (creates && !old.isUnusedContainer()) || raises ? next.counter() : 0,
+            raises ? next.counter() : 0,
             overwrites,
-            creates && parentsOfWanted.contains(path)));
+            false,
+            null));
+  }
+
+  /** Creates the node, or else does what its queue needs first. */
+  private PutBack creation(String path, PastNode old) {
+    String to = targetOf(path);
+    String queue = Paths.parent(to);
+    String former = null;
+    if (isDisplaced(path)) {
+      Optional<String> spare = namesakes.spareFor(to);
+      if (spare.isEmpty()) {
+        return namesakes.makingSpares(queue);
+      }
+      former = to;
+      to = spare.get();
+    } else if (path.equals(request.path())
+        && target.nodes().get(queue) instanceof PastNode parent
+        && parent.numbers().counter() < target.highestAt(queue).counter()
+        && canSkipNames(parent)) {
+      return PutBack.raising(queue, target.highestAt(queue).next().counter());
+    }
+    Highest next = highestAt(path).next();
+    return old.creation(
+        to,
+        new Highest(next.version(), next.aversion(), canSkipNames(old) ? next.counter() : 0),
+        parentsOfWanted.contains(path),
+        former);
+  }
+
+  private boolean canSkipNames(PastNode node) {
+    return maySetLifespans || !node.state().isUnusedContainer();
   }
 
   /** Whether the node could be created now. The root's parent is the caller's concern. */
@@ -224,24 +296,24 @@ public final class UndoPlan {
     boolean isSame = now.hasDataAndAclOf(old);
     if (now.isEphemeral()) {
       return Verdict.DIFFERS;
-    } else if (isSame && now.identity().lifespan().equals(lifespan)) {
+    } else if (isSame && now.identity().lifespan().plain().equals(lifespan.plain())) {
       return Verdict.UNCHANGED;
     }
     // No node is given an end, and no data that had none are put into a node that keeps one.
     boolean hasGotAnEnd = now.identity().lifespan().isLimited() && !lifespan.isLimited();
-    boolean canBeSet = hasGotAnEnd ? mayMakePersistent : !isSame;
+    boolean canBeSet = hasGotAnEnd ? maySetLifespans : !isSame;
     return canBeSet && toOverwrite.contains(path) ? Verdict.OVERWRITE : Verdict.DIFFERS;
   }
 
   /** The target's paths that were made anew, so that their names have started again at zero. */
-  List<String> startedAgain(boolean areUnusedContainers) {
+  List<String> startedAgain(boolean canSkip) {
     return paths.stream()
         .filter(
             path ->
                 now(path) instanceof PastNode it
                     && hasStartedAgain(path, it)
-                    && it.isUnusedContainer() == areUnusedContainers)
-        .map(request::targetOf)
+                    && canSkipNames(it) == canSkip)
+        .map(this::targetOf)
         .toList();
   }
 
@@ -252,7 +324,7 @@ public final class UndoPlan {
   }
 
   private Highest highestAt(String path) {
-    return target.highestAt(request.targetOf(path)).max(requireNonNull(then.get(path)).numbers());
+    return target.highestAt(targetOf(path)).max(requireNonNull(then.get(path)).numbers());
   }
 
   /** A copy lacks what has been consumed from it, and, given a choice, from the original. */
@@ -266,19 +338,14 @@ public final class UndoPlan {
   }
 
   private @Nullable PastNode now(String path) {
-    return target.nodes().get(request.targetOf(path));
+    String place = targetOf(path);
+    return request.isInPlace() && namesakes.sourceOf(place).isEmpty()
+        ? null
+        : target.nodes().get(place);
   }
 
-  /**
-   * A queue that was made anew gives its old names to new jobs. The same data may be the same job.
-   */
-  private boolean isNamesake(NodeChange change) {
-    return request.isInPlace()
-        && change.effect() instanceof NodeChange.Created job
-        && Paths.looksNumbered(change.path())
-        && then.get(change.path()) instanceof PastNode old
-        && !Arrays.equals(old.data(), job.data().bytes())
-        && deletions.fateOf(Paths.parent(change.path())) != Fate.NEVER_DELETED;
+  private static boolean hasTtl(@Nullable PastNode node) {
+    return node != null && node.identity().lifespan().hasTtl();
   }
 
   private static boolean isSet(NodeChange change) {

@@ -1,6 +1,5 @@
 package io.signalbox.server.quota;
 
-import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Paths;
@@ -135,7 +134,7 @@ public final class Reserve {
       return Purse.ORDINARY;
     } else if (node.identity().owner() != 0) {
       return null;
-    } else if (node.identity().lifespan().equals(Lifespan.CONTAINER)) {
+    } else if (node.identity().lifespan().isContainer()) {
       return Purse.CONTAINERS;
     }
     return node.content().length() <= 0 ? Purse.EMPTY_NODES : Purse.ORDINARY;

@@ -40,7 +40,11 @@ public record Node(
     }
 
     public Identity persistent() {
-      return new Identity(czxid, ctime, owner, Lifespan.UNLIMITED, aversion, acl);
+      return with(Lifespan.UNLIMITED);
+    }
+
+    public Identity with(Lifespan other) {
+      return new Identity(czxid, ctime, owner, other, aversion, acl);
     }
   }
 
@@ -200,6 +204,21 @@ public record Node(
   /** For a node that exists. The answer rests on its identity. */
   public boolean allows(Permission permission, Caller caller) {
     return Acls.allow(identity().acl, permission, caller);
+  }
+
+  /** The number of its next sequential child, before any {@link NameOffsets}. */
+  public long nextName() {
+    return children.created() + identity().lifespan.firstName();
+  }
+
+  /** Its counter must stay zero: any other says that it has had a child, and has it reaped. */
+  public boolean isUnusedContainer() {
+    return identity().lifespan.isContainer() && children.created() == 0;
+  }
+
+  /** For a container. */
+  public Node withFirstName(long number) {
+    return with(identity().with(Lifespan.ofContainer(number)));
   }
 
   public long pzxid() {

@@ -48,6 +48,9 @@ public record NodeChange(
   /** A restore has made a container or a TTL node persistent. It needs the format of 0.5. */
   public record MadePersistent() implements Effect {}
 
+  /** A restore has set a container's {@link Lifespan#firstName}. It needs the format of 0.5. */
+  public record FirstNameSet(long number) implements Effect {}
+
   /** An operator has changed the limits and bans, and no node. It needs the format of 0.5. */
   public record RulesSet(byte[] rules) implements Effect {}
 
@@ -109,6 +112,7 @@ public record NodeChange(
       }
       case AclSet it -> node.with(node.identity().withAcl(it.acl, it.aversion));
       case RulesSet _ -> node;
+      case FirstNameSet(long number) -> node.withFirstName(number);
       case MadePersistent _ -> node.with(node.identity().persistent());
       case CounterRaised(long by) -> node.with(node.children().skipping(by, zxid));
     };

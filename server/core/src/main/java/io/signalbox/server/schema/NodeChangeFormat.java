@@ -9,6 +9,7 @@ import io.signalbox.server.schema.NodeChange.Data;
 import io.signalbox.server.schema.NodeChange.DataSet;
 import io.signalbox.server.schema.NodeChange.Deleted;
 import io.signalbox.server.schema.NodeChange.Effect;
+import io.signalbox.server.schema.NodeChange.FirstNameSet;
 import io.signalbox.server.schema.NodeChange.MadePersistent;
 import io.signalbox.server.schema.NodeChange.RulesSet;
 import java.nio.ByteBuffer;
@@ -27,6 +28,7 @@ public final class NodeChangeFormat {
   private static final byte EPHEMERAL_DELETED = 'E';
   private static final byte COUNTER_RAISED = 'R';
   private static final byte MADE_PERSISTENT = 'P';
+  private static final byte FIRST_NAME_SET = 'F';
   private static final byte RULES_SET = 'O';
 
   /** In place of an author's kind, for that of the change before. */
@@ -103,7 +105,7 @@ public final class NodeChangeFormat {
             case DataSet set -> sizeBytes(set.data());
             case AclSet set -> set.acl().length;
             case RulesSet set -> set.rules().length;
-            case Deleted _, CounterRaised _, MadePersistent _ -> 0;
+            case Deleted _, CounterRaised _, MadePersistent _, FirstNameSet _ -> 0;
           };
     }
     return bytes;
@@ -130,6 +132,7 @@ public final class NodeChangeFormat {
       case Deleted(boolean wasEphemeral) -> out.put(wasEphemeral ? EPHEMERAL_DELETED : DELETED);
       case RulesSet(byte[] rules) -> putBytes(out.put(RULES_SET), rules);
       case MadePersistent _ -> out.put(MADE_PERSISTENT);
+      case FirstNameSet(long number) -> out.put(FIRST_NAME_SET).putLong(number);
       case CounterRaised(long by) -> out.put(COUNTER_RAISED).putLong(by);
     }
   }
@@ -151,6 +154,7 @@ public final class NodeChangeFormat {
       case DELETED, EPHEMERAL_DELETED -> new Deleted(letter == EPHEMERAL_DELETED);
       case RULES_SET -> new RulesSet(bytes(in, in.getInt()));
       case MADE_PERSISTENT -> new MadePersistent();
+      case FIRST_NAME_SET -> new FirstNameSet(in.getLong());
       case COUNTER_RAISED -> new CounterRaised(in.getLong());
       default -> throw new IllegalArgumentException("no effect has the letter " + letter);
     };

@@ -408,7 +408,11 @@ final class Replica {
           case NodeChange.DataSet it -> it.data().length();
           case NodeChange.AclSet it -> it.acl().length;
           case NodeChange.RulesSet it -> it.rules().length;
-          case NodeChange.Deleted _, NodeChange.CounterRaised _, NodeChange.MadePersistent _ -> 0;
+          case NodeChange.Deleted _,
+              NodeChange.CounterRaised _,
+              NodeChange.MadePersistent _,
+              NodeChange.FirstNameSet _ ->
+              0;
         };
   }
 

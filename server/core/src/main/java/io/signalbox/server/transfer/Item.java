@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Item {
   ItemId itemId();
 
+  /** The item for a reader that knows no {@link Lifespan#firstName}. */
+  default Item withoutFirstName() {
+    return this;
+  }
+
   /** All the limits and bans, if there are any. */
   record Rules(byte[] bytes) implements Item {
     @Override
@@ -47,8 +52,23 @@ public sealed interface Item {
     }
 
     Node withChildrenCreated(long count) {
+      return with(lifespan, count);
+    }
+
+    /** For a container. If that has had a child, its next sequential name stays the same. */
+    Node withFirstName(long number) {
+      long count = childrenCreated == 0 ? 0 : childrenCreated + lifespan.firstName() - number;
+      return with(Lifespan.ofContainer(number), count);
+    }
+
+    @Override
+    public Node withoutFirstName() {
+      return lifespan.firstName() == 0 ? this : withFirstName(0);
+    }
+
+    private Node with(Lifespan other, long count) {
       return new Node(
-          path, data, acl, owner, lifespan, czxid, mzxid, pzxid, ctime, mtime, version, aversion,
+          path, data, acl, owner, other, czxid, mzxid, pzxid, ctime, mtime, version, aversion,
           count, children);
     }
 

@@ -37,7 +37,12 @@ final class ItemFormat {
 
   static ByteBuffer encode(Item item) {
     return switch (item) {
-      case Item.Node node -> encodeNode(node).flip();
+      case Item.Node node -> {
+        // It comes last, where releases before 0.5 pass over it.
+        long firstName = node.lifespan().firstName();
+        ByteBuffer out = encodeNode(node.withoutFirstName());
+        yield (firstName == 0 ? out : out.putLong(firstName)).flip();
+      }
       case Item.Rules(byte[] bytes) ->
           putBytes(ByteBuffer.allocate(FIXED_BYTES + bytes.length).put(RULES), bytes).flip();
       case Item.Session session -> {
@@ -54,22 +59,7 @@ final class ItemFormat {
   /** Throws {@link BufferUnderflowException} if the bytes are not an item's. */
   static Item decode(ByteBuffer in) {
     return switch (in.get()) {
-      case NODE ->
-          new Item.Node(
-              required(text(in)),
-              bytes(in),
-              acl(in),
-              in.getLong(),
-              Lifespan.ofCode(in.getLong()),
-              in.getLong(),
-              in.getLong(),
-              in.getLong(),
-              in.getLong(),
-              in.getLong(),
-              in.getInt(),
-              in.getInt(),
-              in.getLong(),
-              in.getLong());
+      case NODE -> decodeNode(in);
       case RULES -> new Item.Rules(required(bytes(in)));
       case SESSION -> decodeSession(in);
       case LIMITED_SESSION -> decodeSession(in).limitedTo(in.getLong(), false);
@@ -103,6 +93,28 @@ final class ItemFormat {
     out.putLong(node.czxid()).putLong(node.mzxid()).putLong(node.pzxid());
     out.putLong(node.ctime()).putLong(node.mtime()).putInt(node.version()).putInt(node.aversion());
     return out.putLong(node.childrenCreated()).putLong(node.children());
+  }
+
+  private static Item.Node decodeNode(ByteBuffer in) {
+    var node =
+        new Item.Node(
+            required(text(in)),
+            bytes(in),
+            acl(in),
+            in.getLong(),
+            Lifespan.ofCode(in.getLong()),
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            in.getInt(),
+            in.getInt(),
+            in.getLong(),
+            in.getLong());
+    return node.lifespan().isContainer() && in.hasRemaining()
+        ? node.withFirstName(in.getLong())
+        : node;
   }
 
   private static Item.Session decodeSession(ByteBuffer in) {

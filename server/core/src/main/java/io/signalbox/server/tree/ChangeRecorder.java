@@ -77,6 +77,10 @@ final class ChangeRecorder {
     add(path, new NodeChange.MadePersistent());
   }
 
+  void firstNameSet(String path, long number) {
+    add(path, new NodeChange.FirstNameSet(number));
+  }
+
   void counterRaised(String path, long by) {
     add(path, new NodeChange.CounterRaised(by));
   }

@@ -13,11 +13,14 @@ import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.PersistentWatchRegistry;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.ReapCandidates.Candidate;
+import io.signalbox.server.schema.SequentialName;
 import io.signalbox.server.schema.TransactionBuilder;
+import io.signalbox.server.schema.UndoNote;
 import io.signalbox.server.schema.WatchFilter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param counter the least that its next sequential name is to have
  * @param overwrites whether a node that is there gets more than the counter
  * @param awaitsChildren whether some are to follow, until when a new container must not be reaped
+ * @param formerPath null unless it is created here because another node has its sequential name
  */
 public record PutBack(
     String path,
@@ -39,7 +43,13 @@ public record PutBack(
     int aversion,
     long counter,
     boolean overwrites,
-    boolean awaitsChildren) {
+    boolean awaitsChildren,
+    @Nullable String formerPath) {
+  /** One that only raises the counter of a node which is there. */
+  public static PutBack raising(String path, long counter) {
+    return new PutBack(
+        path, null, new byte[0], Lifespan.UNLIMITED, 0, 0, counter, false, false, null);
+  }
 
   /**
    * One transaction, for a process that has no tail, and so looks for every watch and quota that
@@ -58,14 +68,20 @@ public record PutBack(
     var wants = new Wants(view, fanOutLimit, anyWatch.watches(), quotas, Map.of());
     boolean isBackingUp = view.tables().changeLog().isRunning(markers);
     var txn = new TreeTransaction(wants, anyWatch, nowMillis, StoreRoom.AMPLE, isBackingUp);
-    if (ChangeStream.mode(markers) == ChangeStream.Mode.ON) {
-      txn.recordChangesOf(author);
+    boolean isRecorded = ChangeStream.mode(markers) == ChangeStream.Mode.ON;
+    if (isRecorded) {
+      txn.recordChanges();
     }
     txn.nextSlot();
-    nodes.forEach(node -> node.apply(txn));
+    for (PutBack node : nodes) {
+      if (isRecorded) {
+        txn.actFor(node.signedBy(author));
+      }
+      node.apply(txn);
+    }
     TransactionBuilder builder = txn.finish(false);
     for (PutBack node : nodes) {
-      if (node.awaitsChildren && node.lifespan.equals(Lifespan.CONTAINER)) {
+      if (node.awaitsChildren && node.lifespan.isContainer()) {
         view.tables().candidates().remove(Candidate.drafted(node.path, node.lifespan), builder);
       }
     }
@@ -79,8 +95,17 @@ public record PutBack(
         + (data == null ? 0 : 2 * data.length);
   }
 
+  private Author signedBy(Author author) {
+    if (formerPath == null) {
+      return author;
+    }
+    var formerNumber = OptionalLong.of(SequentialName.of(formerPath).number());
+    return new UndoNote(UndoNote.of(author).overwrites(), formerNumber).by(author);
+  }
+
   private void apply(TreeTransaction txn) {
-    if (!txn.node(path, Aspect.IDENTITY).exists()) {
+    Node before = txn.node(path, Aspect.IDENTITY);
+    if (!before.exists()) {
       create(txn);
       return;
     }
@@ -88,13 +113,20 @@ public record PutBack(
       overwrite(txn);
     }
     // Others' creates can only add to the counter, so this need not conflict with them.
-    long lacking = counter - txn.node(path, Aspect.IDENTITY).children().created();
-    if (lacking > 0) {
+    Node node = txn.node(path, Aspect.IDENTITY);
+    long lacking = Math.max(counter, before.nextName()) - node.nextName();
+    if (lacking > 0 && node.isUnusedContainer()) {
+      txn.setFirstName(path, counter);
+    } else if (lacking > 0) {
       txn.raiseCounter(path, lacking);
     }
   }
 
   private void create(TreeTransaction txn) {
+    if (formerPath != null) {
+      // Once the other node has gone, another run may put this one back there.
+      var _ = txn.node(formerPath, Aspect.IDENTITY);
+    }
     if (txn.node(Paths.parent(path), Aspect.IDENTITY).exists()) {
       txn.putChild(
           Paths.parent(path),

@@ -275,8 +275,8 @@ public final class TreeTransaction extends Tree {
     recorder = new ChangeRecorder(nowMillis);
   }
 
-  void recordChangesOf(Author restorer) {
-    recordChanges();
+  /** Only if it records its changes. */
+  void actFor(Author restorer) {
     requireNonNull(recorder).actFor(restorer);
   }
 
@@ -422,7 +422,7 @@ public final class TreeTransaction extends Tree {
     Entry parent = touched(parentPath);
     parent.isNumbering = true;
     parent.used |= (parent.isReserved ? Aspect.COMMON_SEQUENCE : Aspect.SEQUENCE).bit();
-    long number = parent.node.children().created() + nameOffsets.of(parent.node.identity().czxid());
+    long number = parent.node.nextName() + nameOffsets.of(parent.node.identity().czxid());
     String path = Paths.numbered(prefix, number);
     NumberedNames names = wants.namesWith(parentPath, prefix);
     if (names.ruleOut(view, number, path) && entries.find(path) == null) {
@@ -541,6 +541,14 @@ public final class TreeTransaction extends Tree {
     put(touched(path), node.with(node.identity().persistent()));
     if (recorder != null) {
       recorder.madePersistent(path);
+    }
+  }
+
+  void setFirstName(String path, long number) {
+    Entry entry = touched(path);
+    put(entry, entry.node.withFirstName(number));
+    if (recorder != null) {
+      recorder.firstNameSet(path, number);
     }
   }
 
