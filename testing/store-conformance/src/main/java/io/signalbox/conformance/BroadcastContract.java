@@ -13,6 +13,7 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Range;
+import io.signalbox.contract.Restart;
 import io.signalbox.contract.Row;
 import io.signalbox.contract.Transaction;
 import java.util.List;
@@ -119,7 +120,9 @@ public interface BroadcastContract extends Fixture {
     subject().crash();
     subject().restart();
 
-    assertThat(bob().keys(range("", "\u00ff"))).isEqualTo(keys);
+    assertThat(bob().keys(range("", "\u00ff")))
+        .filteredOn(it -> !Restart.KEYS.contains(it))
+        .isEqualTo(keys);
     assertThat(bob().get(key("~a:1"))).isEqualTo(number(1));
   }
 

@@ -41,6 +41,11 @@ final class CrashMark {
     return isCurrent ? mark.get(HEIR) : Incarnation.UNNUMBERED;
   }
 
+  /** Whether the recovered log is an earlier state of one that a process on this machine had. */
+  boolean showsOldDisk() {
+    return log.last().round() > 0 && log.last().round() < mark.get(SYNCED_ROUND);
+  }
+
   List<Incarnation> known() {
     return IntStream.range(0, (int) mark.get(KNOWN_COUNT))
         .mapToObj(i -> new Incarnation((int) mark.get(KNOWN + 2 * i), mark.get(KNOWN + 2 * i + 1)))

@@ -41,8 +41,8 @@ import java.util.stream.Stream;
  *
  * <p>A node that an operator forces to go on with less is <i>in doubt</i>: a leader that has its
  * vote may lack committed entries. That lasts until a leader has committed an entry, which is a
- * {@link LossEntry} if it had such a vote. Meanwhile it vouches for nothing, to peers, to clients
- * or to its own next process.
+ * {@link SignEntry} of a loss if it had such a vote. Meanwhile it vouches for nothing, to peers, to
+ * clients or to its own next process.
  */
 final class Rejoin {
   /** The leader may merely be the last to answer, and a new term would depose it. */
@@ -86,6 +86,7 @@ final class Rejoin {
   private boolean isInDoubt;
   private boolean abandoned;
   private boolean isHeir;
+  private boolean hasOldDisk;
 
   Rejoin(NodeContext context, OrderLog log, Consensus consensus) {
     this.context = context;
@@ -105,6 +106,11 @@ final class Rejoin {
   /** Whether others may rely on its log to have all that this member has acknowledged. */
   boolean vouches() {
     return joined && !isInDoubt;
+  }
+
+  /** Its machine remembers entries that its disk lacks. Unless it has peers, they are lost. */
+  void noteOldDisk() {
+    hasOldDisk = true;
   }
 
   void setHeir(boolean newIsHeir) {
@@ -240,6 +246,7 @@ final class Rejoin {
     if (floor.isPresent() && !log.synced().isBefore(floor.get())) {
       joined = true;
       forced = false;
+      hasOldDisk = false;
       givesUpCommitted = false;
       floor = Optional.empty();
       log.saveState(log.term(), log.isWhole() || !isInDoubt);
@@ -255,7 +262,8 @@ final class Rejoin {
   }
 
   private void decide() {
-    if (!isInDoubt && (givesUpCommitted || !hasHeardEnoughWithoutForce())) {
+    boolean hasLostAlone = hasOldDisk && peers().findAny().isEmpty();
+    if (!isInDoubt && (givesUpCommitted || hasLostAlone || !hasHeardEnoughWithoutForce())) {
       isInDoubt = true;
       fenceTerm = 0;
       fenceTicks = 0;

@@ -2,6 +2,7 @@ package io.signalbox.store.order;
 
 import io.signalbox.contract.Loss;
 import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Restart;
 import io.signalbox.contract.Transaction;
 import io.signalbox.runtime.Release;
 import io.signalbox.store.layout.Layout;
@@ -21,23 +22,22 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The entry by which a leader tells the store's users of a {@link Loss}. It carries the bundle of a
- * made-up client, so replicas treat it like any other. The formats before 0.4 carry nothing, and
- * get an empty entry.
+ * The entry by which a leader tells the store's users of a {@link Loss} or a {@link Restart}. It
+ * carries the bundle of a made-up client, so replicas treat it like any other. The formats before
+ * 0.4 carry nothing, and get an empty entry.
  */
-final class LossEntry {
+final class SignEntry {
   private static final long SEQUENCE = 1;
 
-  private LossEntry() {}
+  private SignEntry() {}
 
-  static Entry of(Position position, long keptRound, Layout layout, NodeContext context) {
+  static Entry of(Position position, Mutation sign, Layout layout, NodeContext context) {
     if (layout.format() < Release.FORMAT_0_4) {
       return Entry.empty(position);
     }
-    Mutation set = new Mutation.Set(new Loss(Rounds.version(keptRound)).key(), new byte[0]);
     BundleWriter writer = new BundleWriter(new ReplicaSets(layout));
     writer.add(
-        new EncodedTransaction(Transaction.blind(List.of(set)), context.hasher()),
+        new EncodedTransaction(Transaction.blind(List.of(sign)), context.hasher()),
         Optional.empty());
 
     long client = context.random().nextLong() | 1;
