@@ -4,13 +4,16 @@ import com.apple.foundationdb.Database;
 import com.apple.foundationdb.FDB;
 import com.apple.foundationdb.FDBException;
 import com.apple.foundationdb.ReadTransaction;
+import com.apple.foundationdb.tuple.ByteArrayUtil;
 import io.signalbox.contract.Limits;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Loop;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -63,6 +66,18 @@ public final class FoundationDb implements AutoCloseable {
   /** A handle that belongs to the loop. */
   public Store newStore(Loop loop) {
     return new FoundationDbStore(contextOf(loop));
+  }
+
+  /** A key of another user of the cluster, beside whom zxids cannot be raised. It blocks. */
+  public Optional<String> keyOfNeighbour() {
+    try {
+      return nextDatabase()
+          .readAsync(it -> VersionAdvance.keyOfNeighbour(it, prefix))
+          .join()
+          .map(ByteArrayUtil::printable);
+    } catch (CompletionException failure) {
+      throw new FoundationDbException("FoundationDB did not answer: " + failure.getMessage());
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.apple.foundationdb.KeyValue;
 import com.apple.foundationdb.Range;
+import com.apple.foundationdb.ReadTransaction;
 import com.apple.foundationdb.Transaction;
 import com.apple.foundationdb.tuple.ByteArrayUtil;
 import java.util.Optional;
@@ -63,8 +64,8 @@ final class VersionAdvance {
         _ -> end.run());
   }
 
-  private static CompletableFuture<Optional<byte[]>> keyOfNeighbour(
-      Transaction transaction, Prefix prefix) {
+  static CompletableFuture<Optional<byte[]>> keyOfNeighbour(
+      ReadTransaction transaction, Prefix prefix) {
     Range ours = prefix.everything();
     return firstKeyInUse(transaction, new Range(new byte[0], ours.begin))
         .thenCombine(
@@ -73,7 +74,7 @@ final class VersionAdvance {
   }
 
   private static CompletableFuture<Optional<byte[]>> firstKeyInUse(
-      Transaction transaction, Range range) {
+      ReadTransaction transaction, Range range) {
     return transaction
         .getRange(range, MAX_BARE_HEADERS + 1)
         .asList()

@@ -6,10 +6,12 @@ import io.signalbox.cli.inspect.StoreSummary;
 import io.signalbox.cli.inspect.TextOutput;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.cli.transfer.Target;
+import io.signalbox.foundationdb.FoundationDbException;
 import io.signalbox.server.inspect.Inspector;
 import io.signalbox.server.inspect.Overview;
 import io.signalbox.server.limits.Growers;
 import io.signalbox.server.schema.StandbyTable;
+import io.signalbox.server.transfer.TransferFailure;
 import io.signalbox.store.StoreOperator;
 import io.signalbox.store.StoreStatus;
 import java.util.List;
@@ -30,6 +32,13 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    if (cluster.configuration().usesFoundationDb()) {
+      try {
+        showStandby();
+      } catch (FoundationDbException | TransferFailure _) {
+        // What follows sends the operator to fdbcli, which tells why.
+      }
+    }
     StoreStatus status = cluster.ask(StoreOperator::status);
     StoreSummary summary = StoreSummary.of(status);
     System.out.print(summary.text());
@@ -68,15 +77,24 @@ public final class StatusCommand implements Callable<Integer> {
 
   private void showStandby() {
     try (Target target = new Target(cluster.configuration())) {
-      target
-          .blocking()
-          .look(StandbyTable::state)
-          .filter(it -> it.phase() == StandbyTable.Phase.FOLLOWING)
-          .flatMap(it -> it.verdict().advice())
-          .ifPresent(
-              advice ->
-                  System.out.println(
-                      "This standby DOES NOT MATCH its primary: " + Table.cell(advice) + "."));
+      if (target.blocking().look(StandbyTable::state).orElse(null)
+              instanceof StandbyTable.State state
+          && state.phase() == StandbyTable.Phase.FOLLOWING) {
+        state
+            .verdict()
+            .advice()
+            .ifPresent(
+                it ->
+                    System.out.printf(
+                        "This standby DOES NOT MATCH its primary: %s.%n", Table.cell(it)));
+        target
+            .keyOfNeighbour()
+            .ifPresent(
+                it ->
+                    System.out.printf(
+                        "This standby CANNOT BE PROMOTED while others use its FoundationDB, with keys such as %.100s.%n",
+                        it));
+      }
     }
   }
 

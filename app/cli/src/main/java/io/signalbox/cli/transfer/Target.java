@@ -21,6 +21,7 @@ import io.signalbox.server.transfer.Occupancy;
 import io.signalbox.server.transfer.ServerLookout;
 import java.security.SecureRandom;
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -32,6 +33,7 @@ public final class Target implements AutoCloseable {
   private final CompletableFuture<Void> broken = new CompletableFuture<>();
   private final NettyRuntime host;
   private final Loop loop;
+  private final Stores stores;
   private final Store store;
   private final boolean awaitImport;
   private final int maxTimeoutMillis;
@@ -56,15 +58,20 @@ public final class Target implements AutoCloseable {
     maxTimeoutMillis = (int) configuration.get(ClientSettings.SESSION_MAX_TIMEOUT).toMillis();
     host = new NettyRuntime(broken::completeExceptionally);
     loop = host.newLoop("transfer");
-    store =
+    stores =
         Stores.open(
-                configuration,
-                host,
-                harm.apply(Networks.betweenNodes(host, configuration)),
-                nodes,
-                1,
-                lastZxid)
-            .newStore(loop);
+            configuration,
+            host,
+            harm.apply(Networks.betweenNodes(host, configuration)),
+            nodes,
+            1,
+            lastZxid);
+    store = stores.newStore(loop);
+  }
+
+  /** As {@link Stores#keyOfNeighbour}. */
+  public Optional<String> keyOfNeighbour() {
+    return stores.keyOfNeighbour();
   }
 
   /** Returns once the store serves the items. */

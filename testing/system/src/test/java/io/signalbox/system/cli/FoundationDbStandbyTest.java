@@ -31,6 +31,19 @@ class FoundationDbStandbyTest {
   }
 
   @Test
+  void theStatusNamesANeighbourThatWouldBlockThePromotion() throws Exception {
+    try (var both =
+        new Failovers(
+            directory, it -> LocalCluster.up(it, 1, 1), it -> LocalCluster.onFoundationDb(it, 1))) {
+      both.startStandby("Following from");
+      both.second.foundationDb().command("writemode on; set their-key value");
+
+      assertThat(Launcher.run("status", "--dir", both.second.directory()).output())
+          .contains("CANNOT BE PROMOTED", "their-key");
+    }
+  }
+
+  @Test
   void aCommandWithAMisspeltPrefixDoesNotBlockThePromotion() throws Exception {
     try (var both =
         new Failovers(
