@@ -3,12 +3,9 @@ package io.signalbox.server;
 import io.signalbox.contract.Loss;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.Losses;
-import io.signalbox.server.schema.ReadView;
-import io.signalbox.server.schema.TransactionBuilder;
-import io.signalbox.server.transfer.Branching;
+import io.signalbox.server.transfer.Settlement;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import org.slf4j.Logger;
@@ -41,34 +38,31 @@ final class LossSettlement {
       LOG.warn(
           "The store may have lost writes to force-rejoin. Every session ends, zxids and sequential"
               + " names jump ahead, and new ephemerals wait for the longest session timeout");
-      takeStep(wallClock.instant());
+      look();
     }
   }
 
-  /** The time stays as it was, or the zxid to skip past would keep rising. */
-  private void takeStep(Instant now) {
-    context.readRunner().read(ReadRunner.FRESH, () -> true, view -> next(view, now), Runnable::run);
+  private void look() {
+    context
+        .readRunner()
+        .read(
+            ReadRunner.FRESH,
+            () -> true,
+            view -> Losses.unsettled(view.get(ChangeStream.markers())),
+            this::settle);
   }
 
-  private Runnable next(ReadView view, Instant now) {
-    List<Loss> losses = Losses.unsettled(view.get(ChangeStream.markers()));
-    boolean isBeingLoaded = view.get(view.tables().importLock().state()).isLocked();
+  private void settle(List<Loss> losses) {
     if (losses.isEmpty()) {
-      return () -> isUnderWay = false;
+      isUnderWay = false;
+      return;
     }
-    TransactionBuilder settlement = new TransactionBuilder();
-    Losses.settle(losses, settlement);
-    view.tables().importLock().dependOn(settlement);
-    // A load or a promotion begins its own branch.
-    if (!isBeingLoaded) {
-      Branching branching = Branching.afterLoss(view, losses.getFirst().keptVersion(), now);
-      if (view.version() <= branching.aboveZxid()) {
-        return () -> context.store().skipPast(branching.aboveZxid(), _ -> takeStep(now));
-      }
-      int maxTimeoutMillis = Math.toIntExact(context.settings().maxSessionTimeout().toMillis());
-      branching.write(view, maxTimeoutMillis, settlement);
-    }
-    long version = view.version();
-    return () -> context.store().commit(settlement.toTransaction(version, 1), _ -> takeStep(now));
+    int maxTimeoutMillis = Math.toIntExact(context.settings().maxSessionTimeout().toMillis());
+    var cause = new Settlement.Forced(losses.getFirst());
+    var _ =
+        new Settlement(
+                context.loop(), context.store(), cause, maxTimeoutMillis, wallClock.instant())
+            .start()
+            .whenComplete((_, _) -> context.loop().execute(this::look));
   }
 }

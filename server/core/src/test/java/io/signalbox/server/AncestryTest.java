@@ -18,13 +18,11 @@ import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Branching;
 import io.signalbox.server.transfer.Item;
-import io.signalbox.server.transfer.Leap;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Branches of a tree's history, and what begins with one. */
 class AncestryTest {
@@ -152,19 +150,6 @@ class AncestryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A restore knows of a loss only by a note that names its tree",
-      withExceptions = AssertionError.class)
-  void aRestoreWithoutANoteClearsTheNamesThatALossHasSkipped() {
-    Rig rig = new Rig(1, 1);
-    rig.connect(0).must(create("/jobs", PERSISTENT));
-    String name = rig.connect(setBack(rig)).call(create("/jobs/", SEQUENTIAL)).path();
-
-    assertThat("/jobs/%010d".formatted(Leap.over(0, ofSeconds(60)).counterMargin()))
-        .isGreaterThan(name);
-  }
-
-  @Test
   void aTreeThatWasNeverCopiedGetsOneNameWheneverItIsSetBack() {
     Rig rig = new Rig(1, 1);
     rig.runFor(ofSeconds(1));
@@ -200,15 +185,15 @@ class AncestryTest {
     old.must(create("/jobs", PERSISTENT), create("/jobs/", SEQUENTIAL));
     old.cut();
     BlockingStore store = ChangeStreamTest.blockingStore(rig, rig.clientLoop);
-    Branching branching = store.look(view -> Branching.afterLoss(view, 0, NOW));
+    Branching branching = store.look(view -> Branching.afterLoss(view, 0, Instant.EPOCH));
     store.skipPast(branching.aboveZxid());
     store.transact(view -> view, (view, into) -> branching.write(view, 40_000, into));
 
     assertThat(old.connect(0)).isFalse();
     Client client = rig.connect(0);
-    client.must(create("/jobs/", SEQUENTIAL), delete("/jobs/0004600001"));
+    client.must(create("/jobs/", SEQUENTIAL), delete("/jobs/0001000001"));
     client.must(multi(create("/new", PERSISTENT), create("/new/", SEQUENTIAL)));
-    client.must(create("/new/", SEQUENTIAL), delete("/new/0004600000"), delete("/new/0004600001"));
+    client.must(create("/new/", SEQUENTIAL), delete("/new/0001000000"), delete("/new/0001000001"));
     int lock = client.send(create("/lock", EPHEMERAL));
     rig.runFor(ofSeconds(39));
     assertThat(client.hasReply(lock)).isFalse();

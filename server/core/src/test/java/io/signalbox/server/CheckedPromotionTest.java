@@ -17,6 +17,7 @@ import io.signalbox.server.standby.Pulse;
 import io.signalbox.server.standby.Silence;
 import io.signalbox.server.standby.Standby;
 import io.signalbox.server.transfer.BlockingStore;
+import io.signalbox.server.transfer.Move;
 import java.time.Duration;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -114,7 +115,14 @@ class CheckedPromotionTest {
 
   @Test
   void aPromotionWhoseStopWasTakenBackDoesNotGoOn() {
-    assertThatThrownBy(() -> regions.promote("Stopping", () -> Standby.turnOff(regions.far())))
+    assertThatThrownBy(
+            () ->
+                regions.promote(
+                    "Stopping",
+                    () -> {
+                      Move.reopen(regions.far());
+                      Standby.turnOff(regions.far());
+                    }))
         .hasMessageContaining("has not kept the changes");
 
     regions.primary.connect(regions.primary.startServer()).must(create("/later", PERSISTENT));

@@ -42,11 +42,11 @@ class PromotionLeapTest {
     client.must(create("/storm", PERSISTENT), create("/calm", PERSISTENT));
     client.must(multi(Client.times(3000, _ -> create("/storm/", SEQUENTIAL))));
     regions.catchUp().second.runFor(ofSeconds(1));
-    forceAfter(Duration.ofMinutes(50), _ -> {});
+    forceAfter(Duration.ofHours(10), _ -> {});
 
     Client fresh = regions.second.connect(0);
-    assertThat(fresh.call(create("/storm/", SEQUENTIAL)).path()).isGreaterThan("/storm/0009003000");
-    assertThat(fresh.call(create("/calm/", SEQUENTIAL)).path()).isEqualTo("/calm/0004600000");
+    assertThat(fresh.call(create("/storm/", SEQUENTIAL)).path()).isGreaterThan("/storm/0108003000");
+    assertThat(fresh.call(create("/calm/", SEQUENTIAL)).path()).isEqualTo("/calm/0097001000");
   }
 
   @Test

@@ -36,7 +36,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Never do two clusters serve, nor two clients hold one lock. */
 class PromotionTest {
@@ -85,9 +84,34 @@ class PromotionTest {
         .allMatch(it -> it.getMessage().contains("stopped for good"));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anOldSessionCannotResumeAndKeepsItsEphemeralsForItsOwnTimeout(boolean isLost) {
+  @Test
+  void afterAPlannedOneAClientThatComesKeepsItsLockAndAnyOtherLosesItOnTime() {
+    Client dead = regions.primary.connect(1);
+    dead.must(create("/dead", EPHEMERAL));
+    old.must(create("/lock-", EPHEMERAL | SEQUENTIAL));
+    Duration stop = regions.primary.now();
+    regions.promote();
+
+    Client back = new Client(regions.second, 10_000);
+    back.session = old.session;
+    back.password = old.password;
+    back.lastZxid = old.lastZxid;
+    assertThat(back.connect(0)).isTrue();
+    assertThat(goneAt("/dead").minus(stop)).isBetween(ofSeconds(10), ofSeconds(16));
+    back.must(delete("/lock-0000000001"));
+  }
+
+  @Test
+  void afterAForcedOneNoWaiterFindsItsOldPlaceInAQueue() {
+    old.must(create("/lock", PERSISTENT), create("/lock/n-", EPHEMERAL | SEQUENTIAL));
+    regions.catchUp().second.runFor(ofSeconds(1));
+    losePrimary(Duration.ZERO);
+
+    assertThat(regions.second.connect(0).call(Client.list("/lock", false)).children()).isEmpty();
+  }
+
+  @Test
+  void afterAForcedOneASessionCannotResumeAndKeepsItsEphemeralsForItsOwnTimeout() {
     Client patient = new Client(regions.primary, 30_000);
     patient.connect(0);
     patient.must(create("/patient", EPHEMERAL));
@@ -95,7 +119,7 @@ class PromotionTest {
     regions.catchUp();
     regions.primary.runFor(ofSeconds(45));
     Duration stop = regions.primary.now();
-    var _ = isLost ? losePrimary(Duration.ZERO) : regions.promote();
+    losePrimary(Duration.ZERO);
 
     Client back = new Client(regions.second, 10_000);
     back.session = old.session;
@@ -198,9 +222,9 @@ class PromotionTest {
                 .afterLosing(Duration.ZERO, regions.briefSilence(regions.near()))
                 .leap()
                 .counterMargin())
-        .isEqualTo(11_800_000);
+        .isEqualTo(71_800_000);
     assertThat(Regions.tree(regions.second).get("/unused")).isEqualTo(tree.get("/unused"));
-    regions.second.connect(0).must(create("/queue/", SEQUENTIAL), delete("/queue/0011800000"));
+    regions.second.connect(0).must(create("/queue/", SEQUENTIAL), delete("/queue/0071800000"));
   }
 
   @Test
@@ -241,6 +265,8 @@ class PromotionTest {
 
   @Test
   void aStandbyThatStillRunsChangesNothingAndCannotStartAgain() {
+    regions.expectStop(0);
+    regions.expectStop(1);
     old.must(create("/lost", PERSISTENT));
     regions.force(Duration.ZERO);
 

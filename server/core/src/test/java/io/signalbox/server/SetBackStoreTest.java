@@ -13,6 +13,7 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Range;
+import io.signalbox.contract.Restart;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
 import io.signalbox.protocol.ErrorCode;
@@ -72,6 +73,37 @@ class SetBackStoreTest {
 
     if (holder.connect(restore(backup))) {
       holder.must(get("/lock", false));
+    }
+  }
+
+  @Test
+  void onALoneNodesOldDiskEvenTheShortestLossEndsTheSessionsThatSawIt() {
+    Client holder = rig.connect(0);
+    Client quiet = rig.connect(0);
+    quiet.must(create("/kept", EPHEMERAL));
+    List<Mutation> disk = backUp();
+    disk.add(new Restart(rig.store.newestVersion()).sign(1));
+    holder.must(create("/lock", EPHEMERAL), get("/lock", false));
+
+    int server = restore(disk);
+
+    assertThat(holder.connect(server)).isFalse();
+    assertThat(quiet.connect(server)).isTrue();
+  }
+
+  @Test
+  void noRestartOnTheNewestDiskCostsASession() {
+    Client holder = rig.connect(0);
+    holder.pinging = false;
+    holder.must(create("/lock", EPHEMERAL));
+    Store store = rig.store.connect(rig.clientLoop);
+    for (int round = 0; round < 50; round++) {
+      rig.runFor(ofMillis(rig.simulation.random().nextInt(1500)));
+      List<Mutation> sign = List.of(new Restart(rig.store.newestVersion()).sign(round));
+      rig.<Outcome>ask(done -> store.commit(Transaction.blind(sign), done));
+      holder.must(get("/lock", false));
+      holder.cut();
+      assertThat(holder.connect(round % 2)).isTrue();
     }
   }
 

@@ -29,6 +29,9 @@ final class PrimarySearch implements AutoCloseable {
   private final long startNanos = System.nanoTime();
   private final CompletableFuture<Outcome> search;
 
+  /** Why a primary that shows life could not be used. */
+  private volatile @Nullable String obstacle;
+
   /**
    * Begins at once.
    *
@@ -79,7 +82,7 @@ final class PrimarySearch implements AutoCloseable {
           .join()) {
         case Found(Target primary) -> primary;
         case Missed(String why) -> {
-          otherwise.accept(why);
+          otherwise.accept(obstacle == null ? why : why + " (" + obstacle + ")");
           yield null;
         }
       };
@@ -95,7 +98,7 @@ final class PrimarySearch implements AutoCloseable {
     }
   }
 
-  private static Outcome ask(Target target, Path location, Promotion promotion) {
+  private Outcome ask(Target target, Path location, Promotion promotion) {
     var sign = new CompletableFuture<Boolean>();
     var pulse = Pulse.of(target.blocking(), new SecureRandom(), () -> sign.complete(true));
     var _ = target.await(() -> sign);
@@ -107,7 +110,8 @@ final class PrimarySearch implements AutoCloseable {
         }
         target.close();
         return new Missed(location + " names a cluster that is not this standby's primary");
-      } catch (TransferFailure _) {
+      } catch (TransferFailure failure) {
+        obstacle = failure.getMessage();
         // It was given 30 s, which a pause of this process may have used up.
         target.blocking().sleep(Duration.ofMillis(250));
       }

@@ -133,8 +133,12 @@ public final class PromoteCommand implements Runnable {
       report.say(
           "Whatever the primary did after that may be lost: up to %.1f s of writes"
               .formatted(Math.ceilDiv(loss.millis(), 100) / 10.0));
-    } else if (result.verdict().trust() == StandbyTable.Trust.SOUND) {
+    } else if (result.verdict().trust() == StandbyTable.Trust.SOUND && !result.mayHaveServed()) {
       report.say("Nothing was lost");
+    }
+    if (result.mayHaveServed()) {
+      Report.warn(
+          "this cluster's own store has lost writes, as by force-rejoin. If it had been promoted before that, what it served then is lost");
     }
     switch (result.verdict().trust()) {
       case SOUND -> {}
@@ -147,7 +151,9 @@ public final class PromoteCommand implements Runnable {
     if (result.isNew()) {
       report.say(RaisedItems.describe(result.leap()));
       report.say(
-          "Old sessions cannot resume. Their ephemerals stay until each one's timeout has run");
+          loss.isNothing() && !result.mayHaveServed()
+              ? "Clients keep their sessions if they come here within their timeouts"
+              : "Old sessions cannot resume. Their sequential ephemerals are gone, and the others stay for their timeouts");
       if (loss.embargoMillis() > 0) {
         report.say(
             "Creates of ephemerals wait for about %d s, since a client may hold a lock that never arrived here"
@@ -159,7 +165,7 @@ public final class PromoteCommand implements Runnable {
     } else {
       Report.warn(
           "the old primary would serve if it came back. Keep its servers down, and run this command"
-              + " again once its store can be reached: that stops it for good");
+              + " again once its store can be reached: that stops it for good. So does a 'signalbox standby' that still runs");
     }
   }
 

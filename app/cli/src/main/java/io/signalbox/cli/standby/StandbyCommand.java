@@ -9,6 +9,8 @@ import io.signalbox.cli.transfer.LagReport;
 import io.signalbox.cli.transfer.Report;
 import io.signalbox.cli.transfer.Spool;
 import io.signalbox.cli.transfer.Target;
+import io.signalbox.contract.Loss;
+import io.signalbox.runtime.FormatMismatch;
 import io.signalbox.server.standby.Pulse;
 import io.signalbox.server.standby.Standby;
 import io.signalbox.server.transfer.Item;
@@ -81,6 +83,22 @@ public final class StandbyCommand implements Runnable {
       throw new ParameterException(spec.commandLine(), "--backlog-mb must be at least 1");
     }
     Configuration ofPrimary = configurationAt(primary);
+    for (boolean isAfterLoss = false; ; isAfterLoss = true) {
+      try {
+        connect(ofPrimary, isAfterLoss);
+        return;
+      } catch (FormatMismatch mismatch) {
+        if (!Loss.OUTLIVED.equals(mismatch.getMessage())) {
+          throw mismatch;
+        }
+        // A promotion must know how far the primary has jumped, and nobody may start this again.
+        Report.warn(
+            "a store has lost writes, as by force-rejoin. Waiting until the primary serves again");
+      }
+    }
+  }
+
+  private void connect(Configuration ofPrimary, boolean isAfterLoss) {
     try (Target source = new Target(ofPrimary, Supervision.toPrimary(cluster.directory()))) {
       if (off) {
         Standby.turnOff(source.blocking());
@@ -98,6 +116,9 @@ public final class StandbyCommand implements Runnable {
                 InstantSource.system(),
                 new SecureRandom(),
                 host);
+        if (isAfterLoss) {
+          standby.awaitPrimary();
+        }
         standby.start();
         var pulse = Pulse.relay(source.blocking(), own.blocking(), new SecureRandom());
         Standby.End end = follow(standby, own, report);

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.signalbox.cli.common.PrivateFiles;
 import io.signalbox.server.schema.Ancestry;
+import io.signalbox.server.schema.Margin;
 import io.signalbox.server.transfer.Leap;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -179,13 +180,13 @@ public record LastRestore(Instant date, long backupZxid, long aboveZxid, long na
     long ahead = namesSkipped - copy.ancestry.namesSkipped();
     long margin;
     if (copy.zxid == backupZxid) {
-      margin = ahead + Leap.namesIn(served);
+      margin = ahead + Margin.usedIn(served);
     } else {
       // All of them: what the copy's tree skipped may only have made up for what it had lost.
       margin =
           alone.counterMargin()
               + (ahead == 0 ? 0 : namesSkipped)
-              + Math.max(0, Leap.namesIn(Duration.between(date, copy.date)));
+              + Math.max(0, Margin.usedIn(Duration.between(date, copy.date)));
     }
     return new Leap(Leap.zxidsAfter(aboveZxid, served), margin);
   }

@@ -56,8 +56,8 @@ public final class Recovery {
       names = "--counter-margin",
       paramLabel = "N",
       description =
-          "Raise the counters of sequential names by N. Default: a million, and 1,000 for each"
-              + " second of the backup's age.")
+          "Raise the counters of sequential names by N. Default: 61 million, and 1,000 for each"
+              + " second of the backup's age. Less in its first 400 s.")
   private @Nullable Long counterMargin;
 
   @Option(

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "reopen",
     description = {
-      "Lets servers use a store again that an export or a planned move has stopped.",
+      "Lets servers use a store again that an export, a planned move or an unfinished promotion has stopped.",
       "It is your word that the copy has served no client, and never will."
     })
 public final class ReopenCommand implements Runnable {

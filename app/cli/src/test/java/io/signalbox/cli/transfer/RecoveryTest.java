@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Lifespan;
+import io.signalbox.server.schema.Margin;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BackupReader;
 import io.signalbox.server.transfer.BackupWriter;
@@ -139,7 +140,7 @@ class RecoveryTest {
 
     Leap second = restore(ZXID + 1, new BackupNote(later, true, note.ancestry()), later);
 
-    assertThat(second.counterMargin()).isGreaterThan(first.counterMargin() + Leap.namesIn(served));
+    assertThat(second.counterMargin()).isGreaterThan(first.counterMargin() + Margin.usedIn(served));
   }
 
   @Test

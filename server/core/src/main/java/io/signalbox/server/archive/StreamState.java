@@ -36,12 +36,17 @@ public record StreamState(
 
   /** It may miss. */
   public static StreamState of(Role role, ReadView view) {
+    return of(role, Ancestry.in(view), view);
+  }
+
+  /** The same, for a store that is taken to be on that branch. */
+  public static StreamState of(Role role, Optional<Ancestry> ancestry, ReadView view) {
     return new StreamState(
         role,
         StoredFormat.check(view).orElse(0),
         view.get(view.tables().importLock().state()).isLocked(),
         view.tables().stream().readers(view),
-        Ancestry.in(view),
+        ancestry,
         Failover.movedBy(view).isPresent(),
         Failover.stoppedFor(view));
   }

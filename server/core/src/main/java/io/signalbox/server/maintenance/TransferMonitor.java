@@ -31,11 +31,13 @@ public final class TransferMonitor {
       long backupLease,
       Optional<StandbyTable.State> standby,
       boolean isEmbargoOver,
-      boolean isTimeoutUnknown) {}
+      boolean isTimeoutUnknown,
+      TransactionBuilder registration) {}
 
   private final StoreContext context;
   private final StoreClock clock;
   private final StreamMonitor stream;
+  private final InstantSource wallClock;
   private long ticks;
   private boolean looking;
   private boolean locked;
@@ -44,6 +46,7 @@ public final class TransferMonitor {
     this.stream = new StreamMonitor(context, wallClock);
     this.context = context;
     this.clock = clock;
+    this.wallClock = wallClock;
     clock.extendHorizon(BackupChangeLog.MAX_SILENCE.toNanos());
   }
 
@@ -67,7 +70,8 @@ public final class TransferMonitor {
         view.get(context.tables().changeLog().lease()),
         importLock.isLocked() ? StandbyTable.state(view) : Optional.empty(),
         context.tail().hasEmbargo() && Failover.isEmbargoOver(view),
-        isTimeoutUnknown(view));
+        isTimeoutUnknown(view),
+        Registrar.entry(view, wallClock.instant()));
   }
 
   /** After a loss, locks wait for the longest timeout, so a backup must know of an unusual one. */
@@ -80,6 +84,11 @@ public final class TransferMonitor {
   private void act(Observation observation) {
     looking = false;
     stream.noteOwnState(observation.standby);
+    if (!observation.locked && !observation.registration.changeNothing()) {
+      context
+          .store()
+          .commit(observation.registration.toTransaction(observation.version, 1), _ -> {});
+    }
     if (observation.isTimeoutUnknown) {
       TransactionBuilder note = new TransactionBuilder();
       Failover.noteLongestTimeout((int) context.settings().maxSessionTimeout().toMillis(), note);

@@ -10,6 +10,7 @@ import io.signalbox.server.auth.Caller;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.flow.Lane;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.VersionSkips;
 import io.signalbox.server.schema.WeighedResult;
 import io.signalbox.server.tree.ReadOperation;
 import io.signalbox.server.tree.Tree;
@@ -35,7 +36,7 @@ final class HeavyRead {
   record Places(HeavyReads here, HeavyReads onBulkLoop) {}
 
   /** It is immutable, so any loop can execute it. */
-  record Question(List<Call> calls, long session, Credentials credentials) {
+  record Question(List<Call> calls, long session, Credentials credentials, VersionSkips skips) {
     /** Equal only for questions whose large replies are one object. */
     Object common() {
       Request first = calls.getFirst().request();
@@ -45,7 +46,7 @@ final class HeavyRead {
     /** The replies to the first of the calls. It may miss. */
     List<Reply> execute(ReadView view) {
       Caller caller = new Caller(session, credentials);
-      Tree tree = Tree.of(view);
+      Tree tree = Tree.of(view, skips);
       calls.forEach(call -> operationOf(call).want(tree));
       List<Reply> replies = new ArrayList<>(calls.size());
       long bytes = 0;
@@ -83,7 +84,9 @@ final class HeavyRead {
     this.places = places;
     this.context = places.here.context();
     this.step = step;
-    this.question = new Question(step.calls(), step.session(), step.credentials());
+    this.question =
+        new Question(
+            step.calls(), step.session(), step.credentials(), context.tail().versionSkips());
   }
 
   /** Whether a step answers another call, after replies of this size. */
@@ -135,7 +138,9 @@ final class HeavyRead {
       start(seen.bytes());
     } else if (question.calls.size() > 1) {
       requireNonNull(endTurn).run();
-      question = new Question(question.calls.subList(0, 1), step.session(), step.credentials());
+      question =
+          new Question(
+              question.calls.subList(0, 1), step.session(), step.credentials(), question.skips);
       start(0);
     } else {
       places.here.noteRefused();

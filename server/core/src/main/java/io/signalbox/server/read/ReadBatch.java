@@ -12,6 +12,7 @@ import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.NodeRows;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.VersionSkips;
 import io.signalbox.server.tree.Read;
 import io.signalbox.server.tree.WatchRequest;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ final class ReadBatch implements Read.Source {
   private static final int MORE = -2;
 
   private final Nodes nodes;
+  private final VersionSkips skips;
 
   /**
    * By the hash of a path, the last call that named it, so that a herd's question is asked once. It
@@ -65,12 +67,13 @@ final class ReadBatch implements Read.Source {
   /** What the call that is being answered got. */
   private Page page = Page.EMPTY;
 
-  ReadBatch(Nodes nodes, int[] recent, int expectedCalls) {
+  ReadBatch(Nodes nodes, VersionSkips skips, int[] recent, int expectedCalls) {
     this.steps = new ArrayList<>(expectedCalls);
     this.queries = new ArrayList<>(expectedCalls);
     this.requests = new Request.Read[expectedCalls];
     this.firstQueries = new int[expectedCalls];
     this.nodes = nodes;
+    this.skips = skips;
     this.recent = recent;
   }
 
@@ -202,6 +205,11 @@ final class ReadBatch implements Read.Source {
       }
     }
     return bytes;
+  }
+
+  @Override
+  public VersionSkips versionSkips() {
+    return skips;
   }
 
   @Override

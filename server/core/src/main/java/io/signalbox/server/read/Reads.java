@@ -132,7 +132,10 @@ public final class Reads {
     if (batch == null) {
       batch =
           new ReadBatch(
-              context.tables().nodes(), recent, version == ReadView.FRESH ? lastQueries : 1);
+              context.tables().nodes(),
+              context.tail().versionSkips(),
+              recent,
+              version == ReadView.FRESH ? lastQueries : 1);
       fresh = version == ReadView.FRESH ? batch : fresh;
       dated = version == ReadView.FRESH ? dated : batch;
     }

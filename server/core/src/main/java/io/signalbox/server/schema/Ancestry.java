@@ -2,19 +2,21 @@ package io.signalbox.server.schema;
 
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
+import io.signalbox.server.schema.VersionSkips.Skip;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
- * What all copies of one tree have in common. A store keeps it from its first backup on, and it
- * passes through each backup to the store that is restored from that.
+ * What all copies of one tree have in common. A store gets it from its first server, and it passes
+ * through each backup to the store that is restored from that.
  *
  * <p>Its year fixes a <i>ceiling</i>, which starts at zero on that 1 January, and rises faster than
  * any store's zxids. Every restore starts at the ceiling of its day. So it starts above all that
@@ -52,14 +54,14 @@ public record Ancestry(
   public enum Cause {
     /** A planned move, which keeps every node and session as it was. */
     MOVE,
-    /** A planned promotion, which loses no write but raises the counters and ends the sessions. */
+    /** A planned promotion, which loses no write but raises the counters. */
     HANDOVER,
     /** Anything else: the parent may have served on. */
     LOSS
   }
 
   /** Where a branch left its parent, whose history it has through the zxid. */
-  public record Fork(long parent, long lastZxid, Cause cause) {}
+  public record Fork(long parent, long lastZxid, Cause cause, Skip skip) {}
 
   public Ancestry(long tree, long branch, int year, long namesSkipped) {
     this(tree, branch, year, namesSkipped, List.of(), NameOffsets.NONE);
@@ -87,12 +89,24 @@ public record Ancestry(
   public Ancestry forked(
       long lastZxid, Cause cause, long aboveZxid, long counterMargin, Instant time) {
     long name = cause == Cause.MOVE ? nameOf(lastZxid, time) | Long.MIN_VALUE : aboveZxid;
+    Skip skip = new Skip(lastZxid, cause == Cause.LOSS ? counterMargin : 0);
     List<Fork> all =
-        Stream.concat(Stream.of(new Fork(branch, lastZxid, cause)), forks.stream())
+        Stream.concat(Stream.of(new Fork(branch, lastZxid, cause, skip)), forks.stream())
             .limit(MAX_FORKS)
             .toList();
     return new Ancestry(tree, name, year, namesSkipped + counterMargin, all, nameOffsets)
         .covering(aboveZxid, time);
+  }
+
+  /**
+   * For a new branch whose store may have kept more than it is known to, but none after the zxid.
+   */
+  public Ancestry skippingVersionsThrough(long zxid) {
+    List<Fork> all = new ArrayList<>(forks);
+    Fork last = all.getFirst();
+    all.set(
+        0, new Fork(last.parent, last.lastZxid, last.cause, new Skip(zxid, last.skip.versions())));
+    return new Ancestry(tree, branch, year, namesSkipped, List.copyOf(all), nameOffsets);
   }
 
   public Ancestry with(NameOffsets offsets) {
@@ -169,19 +183,23 @@ public record Ancestry(
     into.dependOn(Keyspace.ancestry());
     into.add(new Mutation.Set(Keyspace.ancestry(), encodeWhole()));
     nameOffsets.announce(into);
+    VersionSkips.announce(
+        forks.stream().map(Fork::skip).filter(it -> it.versions() > 0).toList(), into);
   }
 
   /** It begins as {@link #encode} does, so Signalbox 0.4 can read it. */
   public byte[] encodeWhole() {
     byte[] offsets = nameOffsets.encode();
     ByteBuffer out =
-        ByteBuffer.allocate(BYTES + 1 + forks.size() * (2 * Long.BYTES + 1) + offsets.length);
+        ByteBuffer.allocate(BYTES + 1 + forks.size() * (4 * Long.BYTES + 1) + offsets.length);
     out.put(encode()).put((byte) forks.size());
     forks.forEach(
         it ->
             out.putLong(it.parent)
                 .putLong(it.lastZxid)
-                .put((byte) List.of(Cause.values()).indexOf(it.cause)));
+                .put((byte) List.of(Cause.values()).indexOf(it.cause))
+                .putLong(it.skip.lastZxid())
+                .putLong(it.skip.versions()));
     return out.put(offsets).array();
   }
 
@@ -193,7 +211,13 @@ public record Ancestry(
     }
     int count = in.get();
     List<Fork> forks =
-        Stream.generate(() -> new Fork(in.getLong(), in.getLong(), Cause.values()[in.get()]))
+        Stream.generate(
+                () ->
+                    new Fork(
+                        in.getLong(),
+                        in.getLong(),
+                        Cause.values()[in.get()],
+                        new Skip(in.getLong(), in.getLong())))
             .limit(count)
             .toList();
     return new Ancestry(

@@ -130,6 +130,7 @@ public final class Failover {
   /** For a store that is emptied: what a loss left in its markers is not of the next tree. */
   public static void forgetLosses(TransactionBuilder into) {
     into.add(new Mutation.Clear(SESSIONS_ENDED));
+    into.add(new Mutation.Clear(Keyspace.registrations(Keyspace.VERSION_SKIPS)));
     into.add(new Mutation.Clear(Keyspace.registrations(Keyspace.NAME_OFFSETS)));
   }
 

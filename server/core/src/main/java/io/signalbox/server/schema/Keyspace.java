@@ -66,6 +66,7 @@ import java.nio.ByteBuffer;
  *                 v               the format that the servers use          StoredFormat
  *                 w               what is added to sequential names        NameOffsets
  *                 x               the last epoch before a loss             Failover
+ *                 z               what versions skip for each loss         VersionSkips
  * W     hash, or none             (never there: a conflict key)
  * z     feed      l vs ordinal w  a change to watches: type, path, ACL     ChangeFeeds
  *                 l vs session    the epoch that is fenced
@@ -87,6 +88,7 @@ import java.nio.ByteBuffer;
  *       time      a, b            vs, store time; that of some versions    StoreTime
  *                 c               vs, the wall clocks' time at its zero
  *                 d               vs, the last time of the last load's source
+ *                 e               a time through which no history is lost
  *       rules     a, b            limits and bans; the last order logged   RuleTable
  *                 l number        an operator's order
  *       rates     a server        what its clients use of each limit       ServerNotes
@@ -101,6 +103,7 @@ import java.nio.ByteBuffer;
  *                 c, d number, e  its standing; a half-applied             StandbyTable
  *                                 transaction; the primary's answers
  *                 f, g path       its primary's ancestry; a parent's pace
+ *                 h               how much of its own history it has lost
  * b               a               the backup that is running               BackupChangeLog
  *       lease     a               vs of its last sign of life
  * B     stripe    a vs number     nodes and sessions that changed
@@ -159,11 +162,13 @@ final class Keyspace {
   static final char NAME_OFFSETS = 'w';
   static final char SESSIONS_ENDED = 'x';
   // The store has 'y': see Losses.
+  static final char VERSION_SKIPS = 'z';
 
   static final char READING = 'a';
   static final char VERSIONS_SEEN = 'b';
   static final char ORIGIN = 'c';
   static final char SOURCE = 'd';
+  static final char DATE = 'e';
 
   static final char NODES_USED = 'a';
   static final char BYTES_USED = 'b';

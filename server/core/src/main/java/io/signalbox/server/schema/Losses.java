@@ -38,6 +38,10 @@ public final class Losses {
     return in(markers, marker -> marker.value().length == 0);
   }
 
+  public static void dependOn(TransactionBuilder into) {
+    into.dependOn(Loss.KEYS);
+  }
+
   /** It fails if another has settled them first. The signs stay, for servers that were away. */
   public static void settle(List<Loss> losses, TransactionBuilder into) {
     into.dependOn(Loss.KEYS);

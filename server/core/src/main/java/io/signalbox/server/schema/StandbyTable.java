@@ -30,6 +30,7 @@ public final class StandbyTable {
   private static final Key PULSE = Keyspace.standby('e');
   private static final Key ANCESTRY = Keyspace.standby('f');
   private static final Key PACES = Keyspace.standby('g');
+  private static final Key OWN_LOSS = Keyspace.standby('h');
   private static final int STANDING_BYTES = 6 * Long.BYTES + Integer.BYTES + 1;
   private static final int FIXED_BYTES = 1 + Ancestry.BYTES + 4 * Long.BYTES + 2 * Integer.BYTES;
 
@@ -262,11 +263,25 @@ public final class StandbyTable {
     into.add(new Mutation.ClearRange(Range.startingWith(UNFINISHED)));
   }
 
+  /**
+   * For how long this store may have served, after a promotion that it has lost with the end of its
+   * own history. Zero if it has lost none since it copied the tree. It may miss.
+   */
+  public static long ownLossMillis(ReadView view) {
+    return view.get(RangeRead.valueOf(OWN_LOSS)).map(StandbyTable::count).orElse(0L);
+  }
+
+  public static void noteOwnLoss(long millis, TransactionBuilder into) {
+    into.add(new Mutation.Add(OWN_LOSS, Math.max(1, millis)));
+  }
+
+  private static long count(byte[] value) {
+    return ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN).getLong();
+  }
+
   /** How often a standby's process has been answered by the primary. It may miss. */
   public static long pulse(ReadView view) {
-    return view.get(RangeRead.valueOf(PULSE))
-        .map(it -> ByteBuffer.wrap(it).order(ByteOrder.LITTLE_ENDIAN).getLong())
-        .orElse(0L);
+    return view.get(RangeRead.valueOf(PULSE)).map(StandbyTable::count).orElse(0L);
   }
 
   public static void notePulse(TransactionBuilder into) {

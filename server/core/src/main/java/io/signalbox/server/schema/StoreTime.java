@@ -52,6 +52,16 @@ public final class StoreTime {
     into.add(new Mutation.SetVersionstampedValue(Keyspace.storeTime(Keyspace.SOURCE), 0, time));
   }
 
+  /** A wall clock's time through which the store has all of its tree's history. */
+  public RangeRead<Optional<Long>> date() {
+    return value(Keyspace.storeTime(Keyspace.DATE), ByteBuffer::getLong);
+  }
+
+  /** For a transaction that has seen no unsettled loss, or that settles it. */
+  public void writeDate(long millis, TransactionBuilder into) {
+    into.add(RuleTable.set(Keyspace.storeTime(Keyspace.DATE), millis));
+  }
+
   public RangeRead<Optional<Reading>> reading() {
     return value(
         Keyspace.storeTime(Keyspace.READING),

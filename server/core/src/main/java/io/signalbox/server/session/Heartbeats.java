@@ -5,6 +5,7 @@ import io.signalbox.contract.Transaction;
 import io.signalbox.contract.VersionstampFormat;
 import io.signalbox.server.clock.Hedging;
 import io.signalbox.server.schema.ExpiryIndex;
+import io.signalbox.server.schema.Restarts;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
@@ -92,6 +93,10 @@ final class Heartbeats {
   /** No frame that this loop sends has a later zxid. */
   long watermark() {
     return context.tail().watermark();
+  }
+
+  Restarts restarts() {
+    return context.tail().restarts();
   }
 
   /** Keeps trying until the lease is renewed or no longer wanted. */

@@ -12,6 +12,7 @@ import io.signalbox.server.schema.HeartbeatDate;
 import io.signalbox.server.schema.ImportLock;
 import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.Restarts;
 import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.tree.TreeTransaction;
@@ -312,13 +313,19 @@ final class SessionAttach implements UnitOfWork {
   /**
    * Whether its client has a zxid that no heartbeat in the store can have allowed. The store has
    * then been set back, as by {@code fdbrestore}, and may have lost its locks. Servers of 0.3 did
-   * not end a {@link Lease} in versions.
+   * not end a {@link Lease} in versions, nor those of 0.4 at a restart.
    */
   private boolean hasOutlivedItsHeartbeats(SessionState state, List<Heartbeat> heartbeat) {
     long length = Deadlines.leaseInVersions(state.timeoutMillis(), context.store().versionstamps());
+    Restarts restarts =
+        context.tail().format() >= Release.FORMAT_0_5 ? context.tail().restarts() : Restarts.NONE;
     return context.tail().format() >= Release.FORMAT_0_4
         && claim.lastZxidSeen > 0
-        && heartbeat.stream().anyMatch(last -> claim.lastZxidSeen - last.versionstamp() > length);
+        && heartbeat.stream()
+            .anyMatch(
+                last ->
+                    claim.lastZxidSeen - last.versionstamp() > length
+                        || restarts.separate(last.versionstamp(), claim.lastZxidSeen));
   }
 
   /** Whether it has outwaited an absence of this server, or the session has moved since it came. */

@@ -11,7 +11,6 @@ import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.transfer.Leap;
 import io.signalbox.server.transfer.LoadedQuotas;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,8 +25,8 @@ import java.util.Map;
  * has no time to rewrite every node.
  */
 final class Draft {
-  /** What a restore would add for an hour of lost writes. */
-  static final Leap LEAD = Leap.over(0, Duration.ofHours(1));
+  /** Standbys of 0.4 have the same in their counters. */
+  static final Leap LEAD = new Leap(0, 4_600_000);
 
   private static final class Entry {
     private final String path;

@@ -4,6 +4,7 @@ import io.signalbox.contract.Limits;
 import io.signalbox.contract.Outcome;
 import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.StandbyTable.Source;
 import io.signalbox.server.schema.StandbyTable.State;
 import io.signalbox.server.schema.StreamPosition;
@@ -60,7 +61,7 @@ final class Handover {
     this.random = random;
     this.progress = progress;
     this.comparison = new Comparison(primary, store, progress);
-    PrimaryState seen = primary.look(PrimaryState::in);
+    PrimaryState seen = primary.look(PrimaryState::onItsLastBranch);
     requireOwn(seen);
     this.aimZxid = seen.version();
     this.mayBeStopped = seen.tentativeStop().isPresent();
@@ -115,7 +116,7 @@ final class Handover {
   /** For a standby that has been promoted, with the primary or without it. */
   void stopForGood() {
     primary.transact(
-        PrimaryState::in,
+        PrimaryState::onItsLastBranch,
         (seen, into) -> {
           requireOwn(seen);
           if (seen.stream().hasMoved()) {
@@ -132,7 +133,9 @@ final class Handover {
   /** Takes back a stop that is not final, and says what has become of the primary. */
   String abandon() {
     try {
-      if (mayBeStopped) {
+      if (mayBeStopped && isPromotedByAnother()) {
+        stopForGood();
+      } else if (mayBeStopped) {
         primary.transact(
             PrimaryState::in,
             (seen, into) -> {
@@ -151,6 +154,15 @@ final class Handover {
     return mayBeStopped
         ? "The primary's stop was taken back: start those of its servers that have exited"
         : "The primary was left as it is";
+  }
+
+  private boolean isPromotedByAnother() {
+    try {
+      store.requireAnswer(MAX_LOOK);
+      return store.look(StandbyTable::state).filter(Standby::isPromoted).isPresent();
+    } catch (TransferFailure _) {
+      return false;
+    }
   }
 
   /** Goes on for as long as that shortens the time in which neither cluster will serve. */

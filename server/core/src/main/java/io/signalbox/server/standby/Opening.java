@@ -5,11 +5,10 @@ import io.signalbox.server.archive.StreamReader.Batch;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.Failover;
-import io.signalbox.server.schema.ImportLock;
+import io.signalbox.server.schema.Margin;
 import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.schema.ReadView;
-import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.StandbyTable.Loss;
 import io.signalbox.server.schema.StandbyTable.Phase;
@@ -17,8 +16,6 @@ import io.signalbox.server.schema.StandbyTable.State;
 import io.signalbox.server.schema.StandbyTable.Verdict;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.Tables;
-import io.signalbox.server.schema.TransactionBuilder;
-import io.signalbox.server.tenants.Eviction;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Leap;
@@ -27,7 +24,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -43,25 +39,29 @@ record Opening(
     RandomGenerator random,
     Consumer<Progress> progress) {
 
+  /** An offset takes no time, but cannot spare a counter that is near 2^31. */
+  private static final long MAX_OFFSET = Margin.over(Duration.ofHours(1));
+
   void run(Instant now) {
     State state = replica.state();
-    Ancestry branch = leap(now);
+    long ownLossMillis = store.look(StandbyTable::ownLossMillis);
+    Ancestry branch = leap(ownLossMillis, now);
     int longestMillis = replica.longestTimeoutMillis();
-    Map<Long, Integer> timeouts = replica.owners().timeouts();
-    replica.commitForEach(
-        timeouts.keySet(),
-        (session, into) -> {
-          int millis = timeouts.getOrDefault(session, Owners.UNKNOWN);
-          startSession(session, millis == Owners.UNKNOWN ? longestMillis : millis, into);
-        });
+    Loss loss = ownLossMillis == 0 ? state.loss() : new Loss(state.loss().millis(), longestMillis);
+    OldSessions sessions = new OldSessions(store, replica);
+    boolean isWhole = loss.isNothing() && ownLossMillis == 0;
+    if (!isWhole) {
+      sessions.leaveTheirQueues();
+    }
+    sessions.start(isWhole, random);
     notes.leave(branch, state.zxid(), now);
     Tables tables = store.tables();
     replica.commit(
-        state.in(Phase.PROMOTED),
+        state.promoting(loss).in(Phase.PROMOTED),
         into -> {
-          if (state.loss().embargoMillis() > 0) {
+          if (loss.embargoMillis() > 0) {
             Failover.imposeEmbargo(
-                random.nextLong(1, Long.MAX_VALUE), state.loss().embargoMillis(), tables, into);
+                random.nextLong(1, Long.MAX_VALUE), loss.embargoMillis(), tables, into);
           }
           StandbyTable.forgetOwnersAndPaces(into);
           tables.storeTime().writeSource(state.millis(), into);
@@ -71,24 +71,36 @@ record Opening(
   }
 
   /** Moves zxids and counters ahead, and gives the branch that begins there. */
-  private Ancestry leap(Instant now) {
+  private Ancestry leap(long ownLossMillis, Instant now) {
     State state = replica.state();
     Ancestry parent = store.look(StandbyTable::ancestry).orElse(state.source().ancestry());
-    Leap leap = notes.clearing(leapAlone(now), parent, state, now);
+    Leap alone = leapAlone(now);
+    if (ownLossMillis > 0) {
+      Duration served = Duration.ofMillis(ownLossMillis);
+      alone =
+          new Leap(
+              Math.max(
+                  alone.aboveZxid(),
+                  Leap.zxidsAfter(Promotion.zxidsAbove(state, now), Duration.ZERO)),
+              alone.counterMargin() + Margin.over(served));
+    }
+    Leap leap = notes.clearing(alone, parent, state, now);
     store.skipPast(leap.aboveZxid());
     int format = store.look(StoredFormat::check).orElse(0);
-    boolean isWhole = state.loss().isNothing();
+    boolean isWhole = state.loss().isNothing() && ownLossMillis == 0;
     Ancestry branch =
         leap.branch(
             parent, state.zxid(), isWhole ? Ancestry.Cause.HANDOVER : Ancestry.Cause.LOSS, now);
     long lacking = leap.counterMargin() - Draft.LEAD.counterMargin();
-    if (isWhole && format >= Release.FORMAT_0_5) {
-      // Only a note asks for more, and that of a rehearsal must not keep both clusters down for
-      // long.
-      return new Leap(0, lacking).skippingNames(branch, NameOffsets.EVERY_PARENT, format);
+    // The note of a rehearsal must not keep both clusters of a planned promotion down for long.
+    if (format < Release.FORMAT_0_5 || (lacking > MAX_OFFSET && !state.loss().isNothing())) {
+      raiseCounters(lacking, Draft.LEAD);
+      return leap.skippingNames(branch, state.zxid(), format);
     }
-    raiseCounters(lacking);
-    return leap.skippingNames(branch, state.zxid(), format);
+    raiseCounters(0, leap);
+    Ancestry ahead = new Leap(0, lacking).skippingNames(branch, NameOffsets.EVERY_PARENT, format);
+    // Parents that never arrived have no lead.
+    return isWhole ? ahead : Draft.LEAD.skippingNames(ahead, state.zxid(), format);
   }
 
   private Leap leapAlone(Instant now) {
@@ -100,8 +112,7 @@ record Opening(
     }
     Verdict verdict = state.verdict();
     Duration age = Duration.ofMillis(Math.max(0, now.toEpochMilli() - state.millis()));
-    long names =
-        Leap.over(0, Duration.ofMillis(loss.millis())).counterMargin() + verdict.namesAhead();
+    long names = Margin.over(age) + verdict.namesAhead();
     return new Leap(
         Math.max(
             Promotion.zxidsAbove(state, now),
@@ -109,14 +120,14 @@ record Opening(
         Math.max(Draft.LEAD.counterMargin(), names));
   }
 
-  /** Adds what the counters' lead lacks: so much to each, and more to those of fast parents. */
-  private void raiseCounters(long lacking) {
+  /** Adds so much to each, and to those of fast parents what they need beyond all others' skip. */
+  private void raiseCounters(long lacking, Leap skipped) {
     State state = replica.state();
     List<Batch> raises = new ArrayList<>();
     Consumer<Item.Node> visit =
         node -> {
           long byPace = replica.paces().namesIn(state.loss().millis(), node.path());
-          Leap leap = new Leap(0, Math.max(lacking, byPace - Draft.LEAD.counterMargin()));
+          Leap leap = new Leap(0, Math.max(lacking, byPace - skipped.counterMargin()));
           long by = ((Item.Node) leap.raise(node)).childrenCreated() - node.childrenCreated();
           if (by > 0) {
             var raise =
@@ -141,18 +152,5 @@ record Opening(
       done += portion.size();
       progress.accept(new Progress("Raising counters", done, raises.size()));
     }
-  }
-
-  /** Nobody can resume it, so it keeps its ephemerals until it expires. */
-  private void startSession(long session, int timeoutMillis, TransactionBuilder into) {
-    var state =
-        new SessionState(
-            true,
-            ImportLock.State.LOADED_EPOCH,
-            timeoutMillis,
-            0,
-            Eviction.unknownPassword(random));
-    store.tables().sessions().write(session, state, into);
-    store.tables().expiry().writeHeartbeat(session, timeoutMillis, 0, into);
   }
 }

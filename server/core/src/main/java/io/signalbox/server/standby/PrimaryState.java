@@ -23,8 +23,17 @@ record PrimaryState(
     StreamState stream, Optional<Long> tentativeStop, long lastOrder, int longestTimeoutMillis) {
 
   static PrimaryState in(ReadView view) {
+    return on(Ancestry.in(view), view);
+  }
+
+  /** Enough to know it and to stop it, even if it has a loss that no server has settled yet. */
+  static PrimaryState onItsLastBranch(ReadView view) {
+    return on(view.get(Ancestry.stored()), view);
+  }
+
+  private static PrimaryState on(Optional<Ancestry> branch, ReadView view) {
     return new PrimaryState(
-        StreamState.of(Role.STANDBY, view),
+        StreamState.of(Role.STANDBY, branch, view),
         TentativeStop.id(view),
         view.get(RuleTable.lastOrder()),
         Failover.longestTimeoutMillis(view));
@@ -74,15 +83,15 @@ record PrimaryState(
             standby.standing().cursorZxid());
     if (shared.isEmpty() || !is(source)) {
       return;
-    } else if (standby.standing().lastChangeZxid() <= shared.getAsLong()) {
-      throw new Contradiction(
-          "the primary has begun a new history after zxid 0x%x".formatted(shared.getAsLong()));
     }
+    boolean hasLostWrites = standby.standing().lastChangeZxid() > shared.getAsLong();
     long namesSkipped = stream.ancestry().map(Ancestry::namesSkipped).orElse(0L);
     throw new Contradiction(
         new Verdict(
-            Trust.FORKED,
-            "the primary has lost writes after zxid 0x%x".formatted(shared.getAsLong()),
+            hasLostWrites ? Trust.FORKED : Trust.DIFFERS,
+            "the primary has %s after zxid 0x%x"
+                .formatted(
+                    hasLostWrites ? "lost writes" : "begun a new history", shared.getAsLong()),
             version(),
             Math.max(0, namesSkipped - source.ancestry().namesSkipped())));
   }

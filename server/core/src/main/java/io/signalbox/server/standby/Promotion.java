@@ -15,6 +15,7 @@ import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Leap;
 import io.signalbox.server.transfer.Progress;
+import io.signalbox.server.transfer.TakenSeats;
 import io.signalbox.server.transfer.TransferFailure;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,6 +36,7 @@ public final class Promotion {
    * @param isNew false if it had been promoted before
    * @param isPrimaryStopped whether the primary is known never to serve again
    * @param verdict whether the tree may lack earlier writes too
+   * @param mayHaveServed whether its own store has lost history, which may have had a promotion
    */
   public record Result(
       Moment end,
@@ -43,7 +45,8 @@ public final class Promotion {
       Ancestry ancestry,
       boolean isNew,
       boolean isPrimaryStopped,
-      Verdict verdict) {}
+      Verdict verdict,
+      boolean mayHaveServed) {}
 
   /** What the restores and promotions of a tree leave for each other, outside any store. */
   public interface Notes {
@@ -106,9 +109,11 @@ public final class Promotion {
     return state().phase() != Phase.FOLLOWING;
   }
 
-  /** Whether that is the store which the standby follows. */
+  /** Whether that is the store which the standby follows. It throws if that is of no use yet. */
   public boolean follows(BlockingStore primary) {
-    return primary.look(PrimaryState::in).is(state().source());
+    return primary
+        .look(hasBegun() ? PrimaryState::onItsLastBranch : PrimaryState::in)
+        .is(state().source());
   }
 
   /** Stops the primary for good, once it has checked that nothing is lost. */
@@ -137,11 +142,14 @@ public final class Promotion {
                     ? new Loss(0, replica.longestTimeoutMillis())
                     : Loss.NONE;
 
+            new OldSessions(store, replica).copy(primary);
+            TakenSeats seats = primary.look(TakenSeats::in);
             State state = replica.state();
             replica.commit(
                 state.with(state.standing().judged(Verdict.SOUND)).promoting(loss),
                 into -> {
                   StandbyTable.writeAncestry(whole, into);
+                  seats.write(into);
                   announceRules(into);
                 });
           });
@@ -277,6 +285,7 @@ public final class Promotion {
         ancestry,
         first.phase() != Phase.PROMOTED,
         isPrimaryStopped,
-        state.verdict());
+        state.verdict(),
+        store.look(StandbyTable::ownLossMillis) > 0);
   }
 }

@@ -18,7 +18,6 @@ import io.signalbox.server.schema.StandbyTable.State;
 import io.signalbox.server.schema.StandbyTable.Trust;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.StreamPosition;
-import io.signalbox.server.schema.TentativeStop;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Item;
@@ -107,23 +106,34 @@ public final class Standby {
     this.reader = random.nextLong();
   }
 
-  /**
-   * Makes a primary forget its standby, and any promotion that has not come far enough to serve.
-   */
+  /** Makes a primary forget its standby. */
   public static void turnOff(BlockingStore primary) {
     primary.transact(
         PrimaryState::in,
         (state, into) -> {
           if (state.tentativeStop().isPresent()) {
-            TentativeStop.takeBack(into);
-          } else {
-            requireServing(state);
+            throw new TransferFailure(
+                "a promotion has stopped the primary, and did not finish: run 'signalbox promote' again."
+                    + " If the standby has served no client and never will, run 'signalbox reopen' on the primary first");
           }
+          requireServing(state);
           if (state.stream().cursor().isPresent()) {
             primary.tables().stream().leave(Role.STANDBY, state.stream().readers(), into);
             Failover.forgetLongestTimeout(into);
           }
         });
+  }
+
+  /** Waits until the primary serves, and has a branch with which to compare. */
+  public void awaitPrimary() {
+    while (true) {
+      try {
+        var _ = primary.look(PrimaryState::in);
+        return;
+      } catch (TransferFailure _) {
+        primary.sleep(PERIOD);
+      }
+    }
   }
 
   /**
@@ -206,7 +216,7 @@ public final class Standby {
   private Optional<End> resume() {
     long holder = holder();
     if (store.look(StandbyTable::state).filter(Standby::isPromoted).isPresent()) {
-      return Optional.of(End.PROMOTED);
+      return endPromoted();
     } else if (holder != Replica.NOBODY && !loaders.contains(holder)) {
       return awaitPromotion(holder);
     }
@@ -255,6 +265,27 @@ public final class Standby {
     return Optional.empty();
   }
 
+  /**
+   * A primary that was taken for down may only have been cut off. So this process stays until it
+   * has reached that and stopped it (journal/bug-a-cut-off-primary-serves-on.md).
+   */
+  private Optional<End> endPromoted() {
+    State state = store.look(StandbyTable::state).orElseThrow();
+    if (!state.loss().isNothing()) {
+      host.say(
+          "This cluster was promoted without its primary. Trying to reach that, to stop it for good");
+      Source source = state.source();
+      PrimaryState seen = primary.look(PrimaryState::onItsLastBranch);
+      if (seen.stream().cursor().isPresent()
+          && !seen.hasStandbyBesides(source)
+          && !seen.stream().hasMoved()) {
+        new Handover(primary, store, source, clock, random, host).stopForGood();
+        host.say("The primary is stopped for good");
+      }
+    }
+    return Optional.of(End.PROMOTED);
+  }
+
   private String whyToCopy(State state) {
     return switch (state.verdict().trust()) {
       case SOUND -> "the primary has not kept the changes after " + end;
@@ -280,7 +311,7 @@ public final class Standby {
     Optional<State> before = store.look(StandbyTable::state);
     for (long second = 0; second < promotionSeconds; second++) {
       if (store.look(StandbyTable::state).filter(Standby::isPromoted).isPresent()) {
-        return Optional.of(End.PROMOTED);
+        return endPromoted();
       } else if (holder() != holder) {
         return Optional.empty();
       }
@@ -425,7 +456,7 @@ public final class Standby {
         });
   }
 
-  private static boolean isPromoted(State state) {
+  static boolean isPromoted(State state) {
     return state.phase() == Phase.PROMOTING || state.phase() == Phase.PROMOTED;
   }
 

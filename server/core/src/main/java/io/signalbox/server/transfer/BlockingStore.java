@@ -9,6 +9,8 @@ import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -84,17 +86,7 @@ public final class BlockingStore {
 
   /** Reads a tree that nobody is changing. */
   public void forEachNode(Consumer<Item.Node> visit) {
-    var _ =
-        this.<Boolean>call(
-            (access, done) -> {
-              var scan =
-                  new ItemScan(
-                      access,
-                      ItemScan.MAX_BATCHES,
-                      (_, item) -> item.map(Item.Node.class::cast).ifPresent(visit));
-              scan.addTree();
-              access.refresh(() -> scan.run(() -> done.accept(true)));
-            });
+    scan(ItemScan::addTree, item -> visit.accept((Item.Node) item));
   }
 
   /** The same for some paths. */
@@ -102,6 +94,24 @@ public final class BlockingStore {
     for (Set<String> left = new LinkedHashSet<>(paths); !left.isEmpty(); ) {
       var _ = readNodes(List.copyOf(left), visit.andThen((path, _) -> left.remove(path)));
     }
+  }
+
+  /** Those of a store that serves nobody. */
+  public List<Item.Session> sessions() {
+    List<Item.Session> sessions = new ArrayList<>();
+    scan(ItemScan::addSessions, item -> sessions.add((Item.Session) item));
+    return sessions;
+  }
+
+  private void scan(Consumer<ItemScan> choose, Consumer<Item> visit) {
+    var _ =
+        this.<Boolean>call(
+            (access, done) -> {
+              var scan =
+                  new ItemScan(access, ItemScan.MAX_BATCHES, (_, item) -> item.ifPresent(visit));
+              choose.accept(scan);
+              access.refresh(() -> scan.run(() -> done.accept(true)));
+            });
   }
 
   /**
@@ -151,6 +161,10 @@ public final class BlockingStore {
   public void fill(
       long loader, Inventory inventory, Iterator<Item> items, Consumer<Progress> progress) {
     waiter.await(() -> new BulkLoad(loop, store, loader, inventory, progress).fillLocked(items));
+  }
+
+  void settle(Settlement.Cause cause, int maxTimeoutMillis, Instant now) {
+    var _ = waiter.await(() -> new Settlement(loop, store, cause, maxTimeoutMillis, now).start());
   }
 
   /** Starts any calls to the store, and does not wait for the answer that they give. */

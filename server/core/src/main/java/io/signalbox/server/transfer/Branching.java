@@ -1,23 +1,19 @@
 package io.signalbox.server.transfer;
 
 import io.signalbox.contract.Limits;
-import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.Failover;
+import io.signalbox.server.schema.Margin;
 import io.signalbox.server.schema.NameOffsets;
-import io.signalbox.server.schema.Node;
-import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.TransactionBuilder;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.OptionalLong;
 import java.util.function.BiFunction;
-import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 
 /**
  * Begins a branch in a store that has lost the end of its own history. Move the store past {@link
@@ -26,9 +22,6 @@ import java.util.stream.Gatherers;
  * @param ancestry that of the new branch
  */
 public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) {
-  /** So many fit a transaction even with the longest paths. */
-  private static final int NODES_AT_ONCE = 100;
-
   public long aboveZxid() {
     return leap.aboveZxid();
   }
@@ -39,19 +32,30 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
    * @param keptZxid through which the history is whole
    */
   public static Branching afterLoss(ReadView view, long keptZxid, Instant now) {
-    return afterLoss(view, keptZxid, now, (_, alone) -> alone);
+    long keptMillis = dateOf(view, keptZxid).orElse(now.toEpochMilli());
+    return afterLoss(view, keptZxid, keptMillis, now, (_, alone) -> alone);
   }
 
-  private static Branching afterLoss(
-      ReadView view, long keptZxid, Instant now, BiFunction<Ancestry, Leap, Leap> widen) {
-
-    long keptMillis =
+  /**
+   * When the tree was as the loss has left it, unless a release before 0.5 left no sign. It may
+   * miss.
+   */
+  static OptionalLong dateOf(ReadView view, long keptZxid) {
+    LongStream ticks =
         view.get(view.tables().expiry().membership()).ticks().stream()
             .filter(tick -> tick.versionstamp() <= keptZxid)
-            .flatMapToLong(tick -> tick.wallMillis().stream())
-            .max()
-            .orElse(now.toEpochMilli());
+            .flatMapToLong(tick -> tick.wallMillis().stream());
+    return LongStream.concat(
+            ticks, view.get(view.tables().storeTime().date()).stream().mapToLong(it -> it))
+        .max();
+  }
 
+  static Branching afterLoss(
+      ReadView view,
+      long keptZxid,
+      long keptMillis,
+      Instant now,
+      BiFunction<Ancestry, Leap, Leap> widen) {
     // A tree that has no name yet must get the same one each time that it is set back to here.
     long tree = Ancestry.ofYear(0, keptZxid, Instant.ofEpochMilli(keptMillis)).tree();
     Ancestry old =
@@ -59,15 +63,13 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
             .orElseGet(() -> new Ancestry(tree, 0, Ancestry.first(keptZxid, now).year(), 0));
     Duration lost = Duration.ofMillis(Math.max(0, now.toEpochMilli() - keptMillis));
     long ceiling = old.covering(keptZxid, now).ceilingAt(now);
-    // An hour more, since a server that ticks on leaves no sign of when the history ends.
-    Leap byAge = Leap.over(keptZxid, lost.plusHours(1));
     long above =
         Math.max(
             Leap.zxidsAfter(keptZxid, lost),
             ceiling <= Limits.MAX_SKIPPED_VERSIONSTAMP ? ceiling : 0);
     Leap leap =
         widen.apply(
-            old, new Leap(Math.min(above, Limits.MAX_SKIPPED_VERSIONSTAMP), byAge.counterMargin()));
+            old, new Leap(Math.min(above, Limits.MAX_SKIPPED_VERSIONSTAMP), Margin.over(lost)));
     int format = StoredFormat.check(view.get(ChangeStream.markers()));
     return new Branching(
         leap,
@@ -88,64 +90,10 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
       int maxTimeoutMillis,
       Instant now,
       BiFunction<Ancestry, Leap, Leap> clear) {
-    long keptZxid = store.look(Move.Standing::in).lastSign();
-    // Servers that drained have left no tick to tell how old the store is.
-    List<String> paths = new ArrayList<>();
-    AtomicLong newestMillis = new AtomicLong();
-    store.forEachNode(
-        node -> {
-          paths.add(node.path());
-          newestMillis.accumulateAndGet(node.mtime(), Math::max);
-        });
-    long ageMillis = newestMillis.get() == 0 ? 0 : now.toEpochMilli() - newestMillis.get();
-    Leap byNodes =
-        new Leap(0, Leap.over(0, Duration.ofMillis(ageMillis).plusHours(1)).counterMargin());
-    Branching branching =
-        store.look(
-            view -> {
-              boolean isDated = !view.get(view.tables().expiry().membership()).ticks().isEmpty();
-              return afterLoss(
-                  view,
-                  keptZxid,
-                  now,
-                  (old, alone) -> clear.apply(old, isDated ? alone : alone.atLeast(byNodes)));
-            });
-    int format = store.look(StoredFormat::check).orElse(Release.CURRENT.newestFormat());
-    if (format < Release.FORMAT_0_5) {
-      paths.stream()
-          .gather(Gatherers.windowFixed(NODES_AT_ONCE))
-          .forEach(some -> branching.raiseCounters(some, store));
-    }
-    if (zxidsWentBack) {
-      store.skipPast(branching.aboveZxid());
-    }
-    store.transact(
-        view -> view,
-        (view, into) -> {
-          branching.write(view, maxTimeoutMillis, into);
-          // A new mark ends any server that was only paused.
-          StoredFormat.mark(format, into);
-        });
-  }
-
-  /** For a format without offsets. To do it twice only skips more names. */
-  private void raiseCounters(List<String> paths, BlockingStore store) {
-    Nodes nodes = store.tables().nodes();
-    store.transact(
-        view -> paths.stream().map(path -> view.get(nodes.node(path))).toList(),
-        (found, into) -> {
-          for (int i = 0; i < paths.size(); i++) {
-            Node node = found.get(i);
-            long step = node.exists() ? leap.stepAt(paths.get(i), node) : 0;
-            if (step > 0) {
-              nodes.write(
-                  paths.get(i),
-                  node,
-                  node.with(node.children().skipping(step, node.pzxid())),
-                  into);
-            }
-          }
-        });
+    record Kept(long lastSign, long version) {}
+    Kept kept = store.look(view -> new Kept(Move.Standing.in(view).lastSign(), view.version()));
+    var cause = new Settlement.SetBack(kept.lastSign, kept.version, zxidsWentBack, clear);
+    store.settle(cause, maxTimeoutMillis, now);
   }
 
   /**
@@ -156,7 +104,7 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
    * @param maxTimeoutMillis the longest that this server grants
    */
   public void write(ReadView view, int maxTimeoutMillis, TransactionBuilder into) {
-    ancestry.write(into);
+    ancestry.skippingVersionsThrough(view.version()).write(into);
     Failover.endSessionsThrough(view.version(), into);
     int embargoMillis = Math.max(maxTimeoutMillis, longestTimeoutMillis);
     Failover.imposeEmbargo(view.version(), embargoMillis, view.tables(), into);

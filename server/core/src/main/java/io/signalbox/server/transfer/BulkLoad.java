@@ -248,11 +248,7 @@ public final class BulkLoad {
     new BatchedWrite<>(
             sessions.iterator(),
             _ -> SESSION_BYTES,
-            (session, into) -> {
-              int timeoutMillis = session.live() ? session.timeoutMillis() : 0;
-              long limit = Math.min(session.seenLimit(), expected.zxid());
-              tables.expiry().writeHeartbeat(session.id(), timeoutMillis, limit, into);
-            },
+            (session, into) -> Items.writeHeartbeat(session, expected.zxid(), tables, into),
             count -> progress.accept(new Progress("Starting sessions", count, sessions.size())))
         .start(() -> releaseLock(done));
   }

@@ -101,6 +101,21 @@ public final class Items {
     }
   }
 
+  /** Writes a session with its heartbeat, for a tree that shows the zxid. */
+  public static void start(
+      Item.Session session, long zxid, Tables tables, TransactionBuilder into) {
+    tables.sessions().write(session.id(), toState(session), into);
+    writeHeartbeat(session, zxid, tables, into);
+  }
+
+  static void writeHeartbeat(
+      Item.Session session, long zxid, Tables tables, TransactionBuilder into) {
+    int timeoutMillis = session.live() ? session.timeoutMillis() : 0;
+    tables
+        .expiry()
+        .writeHeartbeat(session.id(), timeoutMillis, Math.min(session.seenLimit(), zxid), into);
+  }
+
   private static SessionState toState(Item.Session item) {
     return new SessionState(
         item.live(), ImportLock.State.LOADED_EPOCH, item.timeoutMillis(), 0, item.password());

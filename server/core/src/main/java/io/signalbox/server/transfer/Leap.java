@@ -3,6 +3,7 @@ package io.signalbox.server.transfer;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Lifespan;
+import io.signalbox.server.schema.Margin;
 import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.schema.Node;
 import java.time.Duration;
@@ -22,11 +23,6 @@ public record Leap(long aboveZxid, long counterMargin) {
   /** For a copy after which nothing was served. */
   public static final Leap NONE = new Leap(0, 0);
 
-  /** A parent that keeps up more than this passes 2^31 within 25 days by itself. */
-  private static final long NAMES_A_SECOND = 1000;
-
-  private static final long NAME_SLACK = 1_000_000;
-
   /** Six of FoundationDB's recoveries, each of which skips 100 s. */
   private static final Duration JUMPS = Duration.ofMinutes(10);
 
@@ -36,15 +32,6 @@ public record Leap(long aboveZxid, long counterMargin) {
   /** No store holds so many, so a counter that is lowered to this still covers those that live. */
   private static final long MOST_CHILDREN = 1 << 28;
 
-  /** The highest suffix that has room in ten digits. */
-  private static final long LAST_NAME = 9_999_999_999L;
-
-  /** A margin counts in full up to this part of the names that a parent has left. */
-  private static final double FULL_PART = 1.0 / 4;
-
-  /** A larger one comes ever closer to this part. */
-  private static final double LAST_PART = 1.0 / 3;
-
   /**
    * The leap from a copy of this zxid that was taken so long ago, if no other was restored since.
    * Its zxids rise faster than a store's, but slower than the ceiling of an {@link Ancestry}.
@@ -52,17 +39,12 @@ public record Leap(long aboveZxid, long counterMargin) {
   public static Leap over(long zxid, Duration age) {
     long zxids =
         Math.min(Ancestry.zxidsIn(age.multipliedBy(2).dividedBy(3)), Long.MAX_VALUE - zxid);
-    return new Leap(zxid + zxids, NAME_SLACK + namesIn(age));
+    return new Leap(zxid + zxids, Margin.over(age));
   }
 
   /** The zxids of {@link #over}, for a store that may also have jumped ahead. */
   public static long zxidsAfter(long zxid, Duration time) {
     return over(zxid, time.plus(JUMPS)).aboveZxid;
-  }
-
-  /** How many names a parent is taken to give out in that time. */
-  public static long namesIn(Duration time) {
-    return NAMES_A_SECOND * time.toSeconds();
   }
 
   public Leap atLeast(Leap other) {
@@ -135,17 +117,9 @@ public record Leap(long aboveZxid, long counterMargin) {
         && (mayBeRaised(node) ? step(node.childrenCreated()) : 0) < counterMargin;
   }
 
-  /**
-   * Recipes parse a suffix as an int, so no counter is taken across 2^31. The step keeps rising
-   * with the margin, or two leaps from one old copy would give out the very same names.
-   */
+  /** By how much it raises this counter. */
   public long step(long counter) {
-    long last = counter <= Integer.MAX_VALUE ? Integer.MAX_VALUE : LAST_NAME;
-    double room = Math.max(0, last - counter);
-    double full = FULL_PART * room;
-    return counterMargin <= full
-        ? counterMargin
-        : (long) (full + (LAST_PART - FULL_PART) * room * (1 - full / counterMargin));
+    return Margin.stepFrom(counter, counterMargin);
   }
 
   private static boolean mayBeParent(Item.Node node) {

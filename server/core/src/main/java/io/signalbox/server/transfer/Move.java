@@ -7,6 +7,8 @@ import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Roster;
 import io.signalbox.server.schema.RuleTable;
 import io.signalbox.server.schema.StoredFormat;
+import io.signalbox.server.schema.TentativeStop;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -94,12 +96,23 @@ public final class Move {
     return new Move(store, id, wasOpen.get());
   }
 
-  /** Lets servers use the store again, and tells whether it had been stopped. */
+  /**
+   * Lets servers use the store again, and tells whether a move or an unfinished promotion had
+   * stopped it.
+   */
   public static boolean reopen(BlockingStore store) {
+    Optional<Long> unfinished = store.look(TentativeStop::id);
+    store.transact(
+        TentativeStop::id,
+        (stop, into) -> {
+          if (stop.isPresent() && stop.equals(unfinished)) {
+            TentativeStop.takeBack(into);
+          }
+        });
     Standing standing = store.look(Standing::in);
     standing.requireNoStandbyServes();
     standing.move.ifPresent(it -> new Move(store, it, true).takeBack());
-    return standing.move.isPresent();
+    return standing.move.isPresent() || unfinished.isPresent();
   }
 
   public long id() {

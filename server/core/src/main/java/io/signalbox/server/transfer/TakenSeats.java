@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The sessions that count against each limit, which a planned move takes along. */
+/** The sessions that count against each limit, which a planned move or promotion takes along. */
 public record TakenSeats(Map<Long, List<Long>> byLimit) {
   public static final TakenSeats NONE = new TakenSeats(Map.of());
 
@@ -28,7 +28,7 @@ public record TakenSeats(Map<Long, List<Long>> byLimit) {
     return new TakenSeats(byLimit);
   }
 
-  void write(TransactionBuilder into) {
+  public void write(TransactionBuilder into) {
     byLimit.forEach(
         (id, sessions) ->
             new SeatTable(id).change(0, new LinkedHashSet<>(sessions), List.of(), into));

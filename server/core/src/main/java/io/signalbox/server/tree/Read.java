@@ -15,6 +15,7 @@ import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.VersionSkips;
 import org.apache.zookeeper.proto.GetACLResponse;
 import org.apache.zookeeper.proto.SyncResponse;
 
@@ -26,6 +27,8 @@ public record Read(Request.Lookup request) implements ReadOperation {
 
     /** The node's children as a reply lists them, and so many spare bytes. */
     byte[] listing(String path, int spareBytes);
+
+    VersionSkips versionSkips();
   }
 
   /** To ZooKeeper's reads, the empty path is another name for the root. */
@@ -91,7 +94,8 @@ public record Read(Request.Lookup request) implements ReadOperation {
   }
 
   /** For a caller who has passed the {@link #check}. Only an ACL looks different to each. */
-  public Reply reply(Node node, Caller caller, Source source) {
+  public Reply reply(Node stored, Caller caller, Source source) {
+    Node node = source.versionSkips().shown(stored);
     return switch (request) {
       case Request.GetData _ -> withStat(data(node, source), node);
       case Request.Exists _ -> withStat(new byte[Reply.STAT_BYTES], node);

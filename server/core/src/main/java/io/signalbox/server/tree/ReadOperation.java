@@ -3,6 +3,7 @@ package io.signalbox.server.tree;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.auth.Caller;
+import io.signalbox.server.schema.VersionSkips;
 
 /** An operation that changes nothing, and so needs no transaction. */
 public interface ReadOperation extends Operation {
@@ -23,7 +24,7 @@ public interface ReadOperation extends Operation {
 
   @Override
   default void prefetch(Wants wants) {
-    want(Tree.of(wants.view()));
+    want(Tree.of(wants.view(), VersionSkips.NONE));
   }
 
   @Override

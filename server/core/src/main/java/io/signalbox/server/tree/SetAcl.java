@@ -47,7 +47,7 @@ record SetAcl(Request.SetAcl request) implements Operation {
                 old.ctime(),
                 old.owner(),
                 old.lifespan(),
-                Node.nextVersion(old.aversion()),
+                txn.versionSkips().nextAclVersion(node),
                 acl.get()));
     ErrorCode room = txn.checkRoomFor(request.path(), node, changed);
     if (room != ErrorCode.OK) {
@@ -57,6 +57,6 @@ record SetAcl(Request.SetAcl request) implements Operation {
     txn.node(request.path(), Aspect.EVERYTHING);
     txn.tables().holds().dependOn(request.path(), txn.builder());
     txn.putAcl(request.path(), changed);
-    return SetData.statOf(changed);
+    return SetData.statOf(changed, txn);
   }
 }

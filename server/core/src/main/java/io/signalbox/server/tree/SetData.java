@@ -13,7 +13,7 @@ import io.signalbox.server.schema.Nodes.Aspect;
  * Replaces a node's data. Unless it names a version it does not depend on the old data, so sets of
  * a hot node never conflict, and the version in its reply is a lower bound until the commit says
  * how often others set it meanwhile. Only while the version nears -1, which it must skip, does
- * every set depend on the one before.
+ * every set depend on the one before. So does the first after a loss, which skips versions.
  */
 record SetData(Request.SetData request) implements Operation {
   @Override
@@ -31,10 +31,10 @@ record SetData(Request.SetData request) implements Operation {
     }
     // The Stat shows the children too, and must not be older than an event already sent.
     Node node = txn.node(path, Aspect.CHILDREN);
-    if (node.content().isAboutToWrap()) {
+    if (node.content().isAboutToWrap() || txn.versionSkips().isDue(node)) {
       txn.node(path, Aspect.CONTENT);
     }
-    int version = Node.nextVersion(node.content().version());
+    int version = txn.versionSkips().nextVersion(node);
     Node changed = node.with(Node.Content.of(txn.zxid(), txn.nowMillis(), version, request.data()));
     ErrorCode room = txn.checkRoomFor(path, node, changed);
     if (room != ErrorCode.OK) {
@@ -44,12 +44,12 @@ record SetData(Request.SetData request) implements Operation {
       return Reply.refusal(ErrorCode.NO_AUTH);
     }
     txn.putData(path, changed);
-    return statOf(changed);
+    return statOf(changed, txn);
   }
 
-  static Reply statOf(Node node) {
+  static Reply statOf(Node node, Tree tree) {
     byte[] body = new byte[Reply.STAT_BYTES];
-    node.putStat(body, 0);
+    tree.versionSkips().shown(node).putStat(body, 0);
     return Reply.withStat(body);
   }
 }

@@ -6,6 +6,7 @@ import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Nodes.Aspect;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
+import io.signalbox.server.schema.VersionSkips;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract sealed class Tree implements Read.Source permits TreeTransaction, Tree.Stored {
   /** The tree that the read view holds. It keeps nothing, so it costs a read nothing to make. */
-  public static Tree of(ReadView view) {
-    return new Stored(view);
+  public static Tree of(ReadView view, VersionSkips skips) {
+    return new Stored(view, skips);
   }
 
   public abstract ReadView view();
@@ -56,9 +57,16 @@ public abstract sealed class Tree implements Read.Source permits TreeTransaction
 
   static final class Stored extends Tree {
     private final ReadView view;
+    private final VersionSkips skips;
 
-    private Stored(ReadView view) {
+    private Stored(ReadView view, VersionSkips skips) {
       this.view = view;
+      this.skips = skips;
+    }
+
+    @Override
+    public VersionSkips versionSkips() {
+      return skips;
     }
 
     @Override

@@ -25,6 +25,7 @@ import io.signalbox.server.schema.SharedReceipt;
 import io.signalbox.server.schema.Site;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.Usage;
+import io.signalbox.server.schema.VersionSkips;
 import io.signalbox.server.schema.Versionstamps;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
@@ -59,6 +60,7 @@ public final class TreeTransaction extends Tree {
   private final QuotaLedger quotas;
   private final TransactionBuilder builder;
   private NameOffsets nameOffsets = NameOffsets.NONE;
+  private VersionSkips versionSkips = VersionSkips.NONE;
   private int slots;
   private int newEphemerals;
   private boolean logsForAllWatches;
@@ -104,9 +106,15 @@ public final class TreeTransaction extends Tree {
     this.fanOut = new EventFanOut(wants, registrations, room, builder);
   }
 
-  /** Call it before any sequential create. */
-  public void offsetNamesBy(NameOffsets offsets) {
-    nameOffsets = offsets;
+  /** Keeps it from giving out names and versions of lost history. Call it before any request. */
+  public void skipLost(NameOffsets names, VersionSkips versions) {
+    nameOffsets = names;
+    versionSkips = versions;
+  }
+
+  @Override
+  public VersionSkips versionSkips() {
+    return versionSkips;
   }
 
   /** For asking ahead of need, in the middle of a decision. */

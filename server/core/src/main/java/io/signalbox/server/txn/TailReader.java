@@ -14,9 +14,11 @@ import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.Losses;
 import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.schema.PersistentWatchRegistry;
+import io.signalbox.server.schema.Restarts;
 import io.signalbox.server.schema.RuleTable;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.Tables;
+import io.signalbox.server.schema.VersionSkips;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -64,7 +66,9 @@ public final class TailReader implements Tail.Listener {
       long lastOrder,
       boolean hasEmbargo,
       long sessionsEndedThrough,
+      Restarts restarts,
       NameOffsets nameOffsets,
+      VersionSkips versionSkips,
       PersistentWatchRegistry.Latest noRegistrations) {}
 
   /**
@@ -298,7 +302,9 @@ public final class TailReader implements Tail.Listener {
         RuleTable.lastOrder(rows),
         Failover.embargo(rows).isPresent(),
         Failover.sessionsEndedThrough(rows),
+        Restarts.in(rows),
         NameOffsets.in(rows),
+        VersionSkips.in(rows),
         tables.registrations().latest(List.of(), rows));
   }
 

@@ -1,0 +1,152 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.SEQUENTIAL;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.set;
+import static io.signalbox.server.Client.setAcl;
+import static io.signalbox.server.Client.times;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.protocol.ErrorCode;
+import io.signalbox.server.schema.Ancestry;
+import io.signalbox.server.schema.Margin;
+import io.signalbox.server.transfer.BackupNote;
+import java.time.Duration;
+import java.time.Instant;
+import org.apache.zookeeper.data.Stat;
+import org.junit.jupiter.api.Test;
+
+/** No name and no version of lost history is given out again. */
+class LostNumbersTest {
+  private Rig rig = new Rig(1, 1);
+
+  @Test
+  void aWriteThatNamesALostVersionFailsButOneThatNamesAKeptOneSucceeds() {
+    OldDisk disk = diskWithJobs();
+    int lost = rig.connect(0).call(set("/jobs", "lost")).stat().getVersion();
+    rig.server(0).kill();
+    Client client = rig.connect(disk.forceAndServe());
+
+    int next = client.call(set("/jobs", "new", 0)).stat().getVersion();
+
+    assertThat(client.call(set("/jobs", "stale", lost)).error()).isEqualTo(ErrorCode.BAD_VERSION);
+    assertThat(client.call(set("/jobs", "newer")).stat().getVersion()).isEqualTo(next + 1);
+  }
+
+  @Test
+  void theVersionsOfAnAclAndOfChildrenGoOnAboveTheLostOnes() {
+    OldDisk disk = diskWithJobs();
+    Client old = rig.connect(0);
+    old.must(create("/jobs/", SEQUENTIAL), setAcl("/jobs"));
+    Stat lost = old.call(exists("/jobs", false)).stat();
+    rig.server(0).kill();
+    Client client = rig.connect(disk.forceAndServe());
+
+    Stat next = client.call(setAcl("/jobs")).stat();
+
+    assertThat(next.getAversion()).isGreaterThan(lost.getAversion());
+    assertThat(next.getCversion()).isGreaterThan(lost.getCversion());
+    assertThat(client.call(exists("/jobs", false)).stat()).isEqualTo(next);
+    assertThat(client.call(setAcl("/jobs")).stat().getAversion()).isEqualTo(next.getAversion() + 1);
+  }
+
+  @Test
+  void aNewNodeCountsFromZero() {
+    OldDisk disk = diskWithJobs();
+    rig.server(0).kill();
+    Client client = rig.connect(disk.forceAndServe());
+    client.must(create("/new", PERSISTENT));
+    client.must(set("/new", "x"), setAcl("/new"), create("/new/child", PERSISTENT));
+
+    assertThat(client.call(exists("/new", false)).stat())
+        .extracting(Stat::getVersion, Stat::getAversion, Stat::getCversion)
+        .containsOnly(1);
+  }
+
+  @Test
+  void ofTwoSetsThatRaceOnlyOneSkips() {
+    OldDisk disk = diskWithJobs();
+    rig.server(0).kill();
+    Client one = rig.connect(disk.forceAndServe());
+    Client other = rig.connect(rig.startServer());
+    int call = one.send(set("/jobs", "a"));
+    other.must(set("/jobs", "b"));
+    rig.await(() -> one.hasReply(call));
+
+    assertThat((long) one.call(exists("/jobs", false)).stat().getVersion())
+        .isEqualTo(ancestry().namesSkipped() + 2);
+  }
+
+  @Test
+  void aSecondForceFromTheDiskOfADrainedClusterLiesAboveTheFirst() {
+    rig.connect(0).must(create("/jobs", PERSISTENT));
+    rig.runFor(ofSeconds(2));
+    rig.server(0).admin().drain(Duration.ZERO, _ -> {});
+    rig.runFor(ofSeconds(2));
+    rig.server(0).kill();
+    OldDisk disk = new OldDisk(rig);
+    int server = disk.forceAndServe();
+    String first = nextJob(server);
+    rig.server(server).kill();
+
+    assertThat(nextJob(disk.forceAndServe())).isGreaterThan(first);
+  }
+
+  @Test
+  void aRestoreClearsAForceOfWhichItKnowsNothing() {
+    Duration backedUp = rig.now();
+    OldDisk disk = diskWithJobs();
+    rig.server(0).kill();
+    String name = nextJob(disk.forceAndServe());
+
+    assertThat("/jobs/%010d".formatted(Margin.over(rig.now().minus(backedUp)))).isGreaterThan(name);
+  }
+
+  @Test
+  void inTheOldFormatEachCounterIsRaisedOnceHoweverManyServersTry() {
+    rig = Rig.ofOldFormat(1);
+    rig.connect(0).must(times(3000, i -> create("/" + i, PERSISTENT)));
+    OldDisk disk = diskWithJobs();
+    rig.server(0).kill();
+    disk.force();
+    rig.startServer();
+    rig.startServer();
+    rig.runFor(ofSeconds(3));
+
+    long skipped = ancestry().namesSkipped();
+    assertThat(nextJob(1)).isEqualTo("/jobs/%010d".formatted(skipped + 1));
+    Copy copy = new Copy(rig).finish();
+    for (int i = 0; i < 3000; i++) {
+      assertThat(copy.node("/" + i).childrenCreated()).isEqualTo(skipped);
+    }
+  }
+
+  /** Restores find each other's notes by that name. */
+  @Test
+  void aTreeKeepsItsNameWhenItGoesBackToBeforeItsFirstBackup() {
+    OldDisk disk = diskWithJobs();
+    var store = ChangeStreamTest.blockingStore(rig, rig.clientLoop);
+    long tree = BackupNote.ancestryOf(store, Instant.EPOCH).tree();
+    rig.server(0).kill();
+    disk.forceAndServe();
+
+    assertThat(ancestry().tree()).isEqualTo(tree);
+  }
+
+  private Ancestry ancestry() {
+    return ChangeStreamTest.blockingStore(rig, rig.clientLoop).look(Ancestry::in).orElseThrow();
+  }
+
+  private OldDisk diskWithJobs() {
+    rig.connect(0).must(create("/jobs", PERSISTENT), create("/jobs/", SEQUENTIAL));
+    rig.runFor(ofSeconds(2));
+    return new OldDisk(rig);
+  }
+
+  private String nextJob(int server) {
+    return rig.connect(server).call(create("/jobs/", SEQUENTIAL)).path();
+  }
+}
