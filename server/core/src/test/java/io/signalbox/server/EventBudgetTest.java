@@ -20,7 +20,9 @@ import io.signalbox.server.config.MemoryShares;
 import io.signalbox.server.config.ServerSettings;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -38,6 +40,12 @@ class EventBudgetTest extends MovingWatcher {
 
   private final Random random = new Random(1);
 
+  /** Those that come back after a hang-up, as a stock client does, and their recursive watches. */
+  private final Map<Client, List<String>> listeners = new LinkedHashMap<>();
+
+  /** What the watcher lists beside its recursive watch. */
+  private List<String> alsoListed = NONE;
+
   EventBudgetTest() {
     super(new Rig(1, 3, SMALL));
   }
@@ -46,7 +54,7 @@ class EventBudgetTest extends MovingWatcher {
   @ParameterizedTest
   @ValueSource(ints = {0, 9})
   void aListenerThatIsBehindWithEventsThatHadNoRoomIsToldThatItHasExpired(int others) {
-    crowd(others, addWatch("/a", true));
+    listen(others, "/a");
     watcher.must(create("/lock", EPHEMERAL), addWatch("/a", true));
     watcher.fallBehind();
 
@@ -59,7 +67,9 @@ class EventBudgetTest extends MovingWatcher {
   @Test
   void notIfAReplyHasFollowedThem() {
     watcher.must(addWatch("/a", true));
+    watcher.fallBehind();
     churn(100);
+    watcher.resumeReading();
     watcher.must(exists("/", false));
 
     assertGetsTheNextEvent("/a");
@@ -67,33 +77,54 @@ class EventBudgetTest extends MovingWatcher {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 9})
+  void aListenerThatKeepsUpIsSentOnAndLosesNeitherAnEventNorItsSession(int others) {
+    listen(others, "/a");
+    List<String> paths = createLongPaths(writer);
+    watcher.must(addWatch("/a", true));
+    listeners.put(watcher, List.of("/a"));
+
+    churn(writer, rig, 220, paths);
+
+    assertThat(storedBytes(rig)).as("of 2.6 MB").isLessThan(others == 0 ? 700_000 : 1_500_000);
+    assertGetsTheNextEvent("/a");
+    assertThat(distinctEvents(watcher)).isEqualTo(661);
+  }
+
+  /** The first client stands for the proxy. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
   void butThatItsMachineOrAProxyHasTakenThemShowsNothing(int others) {
-    crowd(others, addWatch("/a", true));
-    watcher.must(create("/lock", EPHEMERAL), addWatch("/a", true));
-    churn(220);
+    listen(others, "/a");
+    List<String> paths = createLongPaths(writer);
+    watcher.must(addWatch("/a", true));
+    int seconds = 0;
+    for (; seconds < 220 && watcher.isConnected(); seconds++) {
+      churn(writer, rig, 1, paths.subList(seconds % 20 * 3, paths.size()));
+    }
     assertThat(storedBytes(rig)).as("of 2.6 MB").isLessThan(others == 0 ? 600_000 : 1_500_000);
 
-    assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/a")));
+    Client behind = watcher.sameSession(watcher.lastZxid);
+    behind.connect(2);
+    behind.must(behind.setPersistentWatches(NONE, List.of("/a")));
+
+    assertThat(behind.events()).hasSize(3 * seconds);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void theyAreMissedForFourMinutesOrWhileTheSocketHasThem(boolean catchesUp) {
+  void theyAreMissedUntilAReplyHasFollowedThem(boolean isTaken) {
     watcher.must(create("/lock", EPHEMERAL), addWatch("/a", true));
     watcher.fallBehind();
     churn(100);
     rig.runFor(ofSeconds(280));
-
-    if (catchesUp) {
+    if (isTaken) {
       watcher.resumeReading();
       rig.runFor(ofSeconds(40));
-      assertGetsTheNextEvent("/a");
-    } else {
-      assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/a")));
     }
+
+    assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/a")));
   }
 
-  /** They would take the slowest link over four minutes, and are all among its newest. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theEventsOfOneRequestNeedRoomTooAndAreNotLostInSilence(boolean catchesUp) {
@@ -118,7 +149,7 @@ class EventBudgetTest extends MovingWatcher {
   /** Only a subscription can find its events in the shared feed, to fold them. */
   @Test
   void norAreThoseOfAWatchWhoseRemovalItsClientNeverHeardOf() {
-    crowd(9, addWatch("/a", true), addWatch("/b", true));
+    listen(9, "/a", "/b");
     watcher.must(create("/lock", EPHEMERAL), addWatch("/b", true), addWatch("/c", false));
     watcher.fallBehind();
     writer.must(times(500, i -> create("/b/" + i, PERSISTENT)));
@@ -132,7 +163,8 @@ class EventBudgetTest extends MovingWatcher {
   /** It cannot read a history. The shared feed must not wait for it, nor its events go unsaid. */
   @Test
   void aFoldThatTakesAWholeRoundIsGivenUp() {
-    crowd(9, addWatch("/a", true), addWatch("/b", true));
+    listen(9, "/a");
+    listen(9, "/b");
     watcher.must(create("/lock", EPHEMERAL), addWatch("/b", true));
     watcher.fallBehind();
     writer.must(times(500, i -> create("/b/" + i, PERSISTENT)));
@@ -166,7 +198,7 @@ class EventBudgetTest extends MovingWatcher {
   @ParameterizedTest
   @ValueSource(ints = {3, 9})
   void aModestListenerGivesWayToNoGreedyOne(int others) {
-    crowd(others, addWatch("/a", true));
+    listen(others, "/a");
     watcher.must(addWatch("/b", true));
     watcher.stopReading();
     writer.must(times(500, i -> create("/b/" + i, PERSISTENT)));
@@ -180,7 +212,7 @@ class EventBudgetTest extends MovingWatcher {
 
   @Test
   void evenIfItsOwnWatchIsShared() {
-    crowd(9, addWatch("/b", true));
+    listen(9, "/b");
 
     aModestListenerGivesWayToNoGreedyOne(9);
   }
@@ -230,8 +262,9 @@ class EventBudgetTest extends MovingWatcher {
   @ParameterizedTest
   @CsvSource({"0, false", "0, true", "150, false"})
   void aModestListenerOfASharedWatchGetsEveryEventInOrder(int busySeconds, boolean asks) {
-    crowd(9, addWatch("/a", true), addWatch("/b", true));
+    listen(9, "/a", "/b");
     watcher.must(addWatch("/b", true), addWatch("/b/0", false));
+    alsoListed = List.of("/b/0");
     watcher.stopReading();
     List<String> paths = createLongPaths(writer);
     for (int batch = 0; batch < 15; batch++) {
@@ -246,7 +279,7 @@ class EventBudgetTest extends MovingWatcher {
           rig.runFor(ofSeconds(40));
         });
 
-    moveWith(watcher.setPersistentWatches(NONE, List.of("/b")));
+    moveWith(watcher.setPersistentWatches(alsoListed, List.of("/b")));
 
     assertThat(watcher.events())
         .isEqualTo(IntStream.range(0, 450).mapToObj(i -> "CREATED /b/" + i).toList());
@@ -254,15 +287,26 @@ class EventBudgetTest extends MovingWatcher {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void copiesGoWhenTheLogWouldHave(boolean moves) {
+  void copiesGoOnceAReplyHasLongFollowedThem(boolean moves) {
     copyEvents();
     if (moves) {
       listenElsewhereForFiveMinutes();
     } else {
-      rig.runFor(ofSeconds(150));
+      watcher.must(exists("/", false));
+      rig.runFor(ofSeconds(300));
     }
 
     assertThat(copies()).isEmpty();
+  }
+
+  @Test
+  void andNotInSilenceIfTheNextConnectionReadsNothing() {
+    watcher.must(create("/lock", EPHEMERAL));
+    copyEvents();
+    connectInVain(300, false);
+
+    assertThat(copies()).isEmpty();
+    assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/b")));
   }
 
   /** The next connection inherits none, so no budget would count them. */
@@ -320,7 +364,7 @@ class EventBudgetTest extends MovingWatcher {
   }
 
   private void copyEvents() {
-    crowd(9, addWatch("/a", true), addWatch("/b", true));
+    listen(9, "/a", "/b");
     watcher.must(addWatch("/b", true));
     writer.must(times(500, i -> create("/b/" + i, PERSISTENT)));
     churn(150);
@@ -331,12 +375,11 @@ class EventBudgetTest extends MovingWatcher {
     return logOf(watcher).stream().filter(key -> key.contains("a\\xfc\\x")).toList();
   }
 
-  /** The event is among its last ones. Later events or a reply take its place there. */
   @ParameterizedTest
   @CsvSource({"500, 1, 1, false", "500, 3, 40, false", "0, 1, 40, true"})
   void eventsThatHadNoRoomAreNotLostInSilenceOverTwoReconnects(
       int later, int links, int seconds, boolean asks) {
-    crowd(9, addWatch("/a", true), addWatch("/b", true));
+    listen(9, "/a", "/b");
     watcher.must(addWatch("/b", true));
     watcher.stopReading();
     writer.must(create("/b/first", PERSISTENT));
@@ -354,7 +397,7 @@ class EventBudgetTest extends MovingWatcher {
 
   @Test
   void replayedLastEventsGoWithTheLog() {
-    crowd(9, addWatch("/a", true), addWatch("/b", true));
+    listen(9, "/a", "/b");
     watcher.must(addWatch("/b", true));
     writer.must(create("/b/first", PERSISTENT));
     churn(150);
@@ -383,7 +426,7 @@ class EventBudgetTest extends MovingWatcher {
     Client brief = watcher.sameSession(watcher.lastZxid);
     brief.pinging = true;
     brief.connect(2);
-    brief.must(brief.setPersistentWatches(NONE, List.of("/b")));
+    brief.must(brief.setPersistentWatches(alsoListed, List.of("/b")));
     if (asks) {
       brief.must(exists("/", false));
     }
@@ -427,11 +470,28 @@ class EventBudgetTest extends MovingWatcher {
     churn(writer, rig, seconds, createLongPaths(writer));
   }
 
-  private static void churn(Client client, Rig cluster, int seconds, List<String> paths) {
+  private void churn(Client client, Rig cluster, int seconds, List<String> paths) {
     for (int second = 0; second < seconds; second++) {
       int first = 3 * second;
       client.must(times(3, i -> set(paths.get((first + i) % paths.size()), "v")));
       cluster.runFor(ofSeconds(1));
+      listeners.forEach(this::comeBack);
+    }
+  }
+
+  private void listen(int count, String... paths) {
+    for (int i = 0; i < count; i++) {
+      Client listener = rig.connect(i % 3);
+      listener.must(times(paths.length, path -> addWatch(paths[path], true)));
+      listeners.put(listener, List.of(paths));
+    }
+  }
+
+  private void comeBack(Client listener, List<String> paths) {
+    if (!listener.isConnected()) {
+      int server = List.copyOf(listeners.keySet()).indexOf(listener) % 3;
+      assertThat(listener.connect(server)).isTrue();
+      listener.must(listener.setPersistentWatches(NONE, paths));
     }
   }
 

@@ -186,15 +186,14 @@ class EventRetentionTest extends MovingWatcher {
   }
 
   /** The first client stands for the proxy. */
-  @Test
-  @ExpectedToFail(
-      value = "Nothing tells this from a client that has had its event",
-      withExceptions = AssertionError.class)
-  void soTheyDoIfAProxyHoldsThem() {
+  @ParameterizedTest
+  @CsvSource({"0, 400", "9, 1000"})
+  void soTheyDoIfAProxyHoldsThem(int others, int seconds) {
+    crowd(others, addWatch("/a", false));
     watcher.must(addWatch("/a", false));
     Client behind = watcher.sameSession(watcher.lastZxid);
     writer.must(set("/a", "v"));
-    rig.runFor(ofSeconds(400));
+    rig.runFor(ofSeconds(seconds));
 
     behind.connect(2);
     behind.must(behind.setPersistentWatches(List.of("/a"), NONE));
@@ -265,19 +264,7 @@ class EventRetentionTest extends MovingWatcher {
   /** The log of a session that has moved is compacted before its new connection would fold it. */
   @ParameterizedTest
   @CsvSource({"0, false", "9, false", "0, true", "9, true"})
-  void theNewestEventsAreKeptWithoutAGap(int others, boolean moves) {
-    checkTheNewestAreKept(others, moves, moves ? 103 : 1103);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Only the connection that first sent them keeps what its socket still holds",
-      withExceptions = AssertionError.class)
-  void allAreKeptForAClientThatMovesAndStillReadsNothing() {
-    checkTheNewestAreKept(0, true, 1103);
-  }
-
-  private void checkTheNewestAreKept(int others, boolean moves, int fewest) {
+  void allAreKeptForAClientThatReadsNothing(int others, boolean moves) {
     crowd(others, addWatch("/", true));
     watcher.must(addWatch("/", true));
     readMuch();
@@ -299,9 +286,7 @@ class EventRetentionTest extends MovingWatcher {
     List<String> newest = new ArrayList<>(List.of("DELETED /b", "CREATED /b"));
     newest.addAll(Collections.nCopies(100, "DATA_CHANGED /a"));
     newest.add("DELETED /a");
-    assertThat(watcher.events())
-        .hasSizeBetween(fewest, 1103)
-        .endsWith(newest.toArray(String[]::new));
+    assertThat(watcher.events()).hasSize(1103).endsWith(newest.toArray(String[]::new));
   }
 
   @ParameterizedTest
@@ -324,8 +309,7 @@ class EventRetentionTest extends MovingWatcher {
     moveWith(watcher.setPersistentWatches(NONE, List.of("/a")));
 
     assertThat(watcher.events())
-        .endsWith(
-            IntStream.range(4900, 5000).mapToObj(i -> "CREATED /a/" + i).toArray(String[]::new));
+        .isEqualTo(IntStream.range(0, 5000).mapToObj(i -> "CREATED /a/" + i).toList());
   }
 
   /** A server of 0.3 kept them behind the log, or ahead of it once it had sent them again. */
@@ -365,13 +349,9 @@ class EventRetentionTest extends MovingWatcher {
   }
 
   @Test
-  void behindALongReplyTheLastOfThemComeWithoutAGap() {
-    List<String> events = manyEventsAfter(ofSeconds(300), true);
-
-    assertThat(events)
-        .hasSizeGreaterThanOrEqualTo(50)
-        .isEqualTo(
-            IntStream.range(500 - events.size(), 500).mapToObj(i -> "CREATED /a/" + i).toList());
+  void soTheyDoBehindALongReply() {
+    assertThat(manyEventsAfter(ofSeconds(300), true))
+        .isEqualTo(IntStream.range(0, 500).mapToObj(i -> "CREATED /a/" + i).toList());
   }
 
   private List<String> manyEventsAfter(Duration lag, boolean isBehindALongReply) {
@@ -411,8 +391,7 @@ class EventRetentionTest extends MovingWatcher {
     listeners.forEach(listener -> listener.connect(2));
     for (Client listener : listeners) {
       listener.must(listener.setPersistentWatches(NONE, List.of("/a")), exists("/", false));
-      var events = listener.frames.stream().filter(Client.Frame::isEvent);
-      assertThat(events.map(Client.Frame::zxid).distinct().count()).isEqualTo(300);
+      assertThat(distinctEvents(listener)).isEqualTo(300);
     }
   }
 

@@ -90,6 +90,14 @@ abstract class MovingWatcher {
     watcher.cut();
   }
 
+  static long distinctEvents(Client client) {
+    return client.frames.stream()
+        .filter(Client.Frame::isEvent)
+        .map(Client.Frame::zxid)
+        .distinct()
+        .count();
+  }
+
   List<String> logOf(Client client) {
     return rig.keys(key -> key.startsWith("l%016x".formatted(client.session)));
   }

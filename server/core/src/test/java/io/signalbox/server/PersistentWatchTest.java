@@ -205,51 +205,54 @@ class PersistentWatchTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 20})
-  void anIdleClientIsNotToldAgainWhatItHadLongAgo(int others) {
-    crowd(others, "/a");
-    watcher.must(addWatch("/a", true));
-    writer.must(set("/a/b", "old"));
-    rig.runFor(ofSeconds(285));
-    watcher.cut();
-    writer.must(delete("/a/b"));
-
-    watcher.connect(2);
-    watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
-
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a/b", "DELETED /a/b");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 20})
-  void norMoreThanTheLastOfAThousandEvents(int others) {
+  void anIdleClientIsToldAgainWhatItHadAtJustOneReconnect(int others) {
     crowd(others, "/a");
     watcher.must(addWatch("/a", true));
     writer.must(Client.times(1000, _ -> set("/a/b", "old")));
-    rig.runFor(ofSeconds(285));
-    watcher.cut();
-    watcher.frames.clear();
-    writer.must(delete("/a/b"));
-
-    watcher.connect(2);
-    watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
-
-    assertThat(watcher.events()).hasSizeLessThan(210).endsWith("DATA_CHANGED /a/b", "DELETED /a/b");
-  }
-
-  @Test
-  void aListenerThatGetsAnEventNowAndThenIsToldAgainOnlyThoseOfTheLastMinutes() {
-    watcher.must(addWatch("/a", true));
     for (int minute = 0; minute < 7; minute++) {
       writer.must(set("/a/b", "v"));
       rig.runFor(ofSeconds(60));
     }
+
+    assertThat(eventsAtAReconnect()).hasSize(1007);
+    assertThat(eventsAtAReconnect()).isEmpty();
+  }
+
+  /** The zxid of that answer would hide the event of a watch that is still to be listed. */
+  @Test
+  void butItsListIsAnsweredOnlyOnceNoFurtherPieceCanBeOwedAnEvent() {
+    watcher.outcomes(addWatch("/a", true), exists("/x", true));
+    watcher.stopReading();
+    writer.must(create("/x", PERSISTENT), delete("/x"), set("/a/b", "v"));
+    rig.runFor(ofSeconds(1));
+    watcher.cut();
+    watcher.connect(2);
+    watcher.send(watcher.setPersistentWatches(List.of(), List.of("/a")));
+    rig.runFor(ofSeconds(1));
+    watcher.cut();
+
+    watcher.connect(0);
+    watcher.must(watcher.setWatches(List.of(), List.of("/x"), List.of()));
+
+    assertThat(watcher.events()).contains("CREATED /x");
+  }
+
+  @Test
+  void whichItsPingShows() {
+    watcher.outcomes(addWatch("/a", true), exists("/x", true));
+    writer.must(create("/x", PERSISTENT), set("/a/b", "v"));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(eventsAtAReconnect()).containsExactly("DATA_CHANGED /a/b");
+    assertThat(eventsAtAReconnect()).isEmpty();
+  }
+
+  private List<String> eventsAtAReconnect() {
     watcher.cut();
     watcher.frames.clear();
-
     watcher.connect(2);
-    watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
-
-    assertThat(watcher.events()).hasSize(4);
+    watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a")));
+    return watcher.events();
   }
 
   /**

@@ -14,8 +14,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.protocol.OpCode;
 import io.signalbox.wireclient.Op;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
@@ -47,14 +49,28 @@ class ShortConnectionsTest extends MovingWatcher {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 9})
-  void aSessionThatKeepsReconnectingIsToldIfItsPersistentWatchHasLostAnEvent(int others) {
+  void soItDoesTheFewEventsOfAPersistentWatch(int others) {
     crowd(others, addWatch("/a", false));
-    watcher.must(create("/lock", EPHEMERAL), addWatch("/a", false));
+    watcher.must(addWatch("/a", false));
     watcher.cut();
-    writer.must(set("/a", "v"));
+    flap(ofSeconds(600), () -> writer.must(set("/a", "v")));
+
+    moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
+
+    assertThat(watcher.events()).hasSize(120);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void aSessionThatKeepsReconnectingIsToldIfItsPersistentWatchHasLostAnEvent(int others) {
+    crowd(others, addWatch("/a", true));
+    watcher.must(create("/lock", EPHEMERAL), addWatch("/a", true));
+    watcher.cut();
+    Random random = new Random(1);
+    writer.must(Client.times(100, _ -> create("/a/" + new BigInteger(8000, random), PERSISTENT)));
     flap(ofSeconds(400), () -> {});
 
-    assertExpiresAt(watcher.setPersistentWatches(List.of("/a"), NONE));
+    assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/a")));
   }
 
   @Test
@@ -161,14 +177,15 @@ class ShortConnectionsTest extends MovingWatcher {
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /b", "DATA_CHANGED /a");
   }
 
-  /** For longer than a log is kept, it gets its events and no reply that moves its zxid. */
+  /** For longer than a log is kept, it gets its events and makes no request. */
   private void listenWhileChanging(String path, Duration connectionTime) {
     for (Duration end = rig.now().plusSeconds(420); rig.now().compareTo(end) < 0; ) {
       writer.must(set(path, "v"));
       watcher.cut();
       assertThat(watcher.connect(2)).isTrue();
-      watcher.must(watcher.setPersistentWatches(List.of("/a"), NONE));
+      watcher.send(watcher.setPersistentWatches(List.of("/a"), NONE));
       rig.runFor(connectionTime);
+      assertThat(watcher.isConnected()).isTrue();
     }
   }
 

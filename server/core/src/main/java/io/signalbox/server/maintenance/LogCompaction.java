@@ -17,6 +17,7 @@ import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
 import io.signalbox.server.watch.LogReader;
 import io.signalbox.server.watch.Pieces;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,18 +32,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Trims the log of a session that stays alive without catching up, before the shared feed stops
  * waiting for it. A one-shot watch needs only its first change, which is kept among the {@link
- * UnconfirmedEvents} for as long as the session lives. A persistent watch needs them all, so if one
- * was never sent, that is noted, and the client is told when it lists the watch. The newest of
- * those that were sent are folded into one pack.
+ * UnconfirmedEvents} for as long as the session lives. A persistent watch needs them all, so they
+ * are folded. If they are too many, that is noted, and a client that lists the watch with a lower
+ * zxid expires.
  */
 final class LogCompaction {
   /** Each may bring the longest path. */
   private static final int PAGE_ROWS = 100;
 
-  /** No budget counts them. Changes that an ACL hid are among them, so this is twice the need. */
-  private static final int MAX_NEWEST_BYTES = 16 * 1024;
+  /** For all that a session has folded, since no budget may count it. Some 10,000 events fit. */
+  private static final int MAX_FOLDED_BYTES = 64 * 1024;
 
-  private record Progress(long trimmedThrough, UnconfirmedEvents.Marks marks) {}
+  /** Before compression. */
+  private static final int MAX_PLAIN_BYTES = 8 * MAX_FOLDED_BYTES;
 
   private final StoreContext context;
   private final Tables tables;
@@ -52,17 +54,13 @@ final class LogCompaction {
   private final Runnable finished;
   private final Set<Watch> watches = new LinkedHashSet<>();
   private final Map<Watch, Change> firstChanges = new LinkedHashMap<>();
-  private final NavigableSet<Change> newest = new TreeSet<>();
-  private int newestBytes;
+  private final NavigableSet<Change> persistent = new TreeSet<>();
+  private final List<LogPack> packs = new ArrayList<>();
+  private long plainBytes;
+  private long lastPersistentZxid;
   private long version;
   private long trimmedZxid;
   private long afterZxid;
-  private long newestAfter;
-
-  /** The last of the newest for which there was no room. It may be amid the events of a multi. */
-  private LogPosition crowdedOut = new LogPosition.EndOf(0);
-
-  private long sentThrough;
   private long lostZxid;
 
   LogCompaction(
@@ -83,15 +81,10 @@ final class LogCompaction {
   /** Does nothing if the log has been trimmed as far as the given zxid. */
   void begin(long dueThrough) {
     read(
-        view ->
-            new Progress(
-                view.get(tables.watchTables().trimmedThrough(session)),
-                view.get(tables.unconfirmed().marks(session))),
-        progress -> {
-          trimmedZxid = progress.trimmedThrough;
+        view -> view.get(tables.watchTables().trimmedThrough(session)),
+        trimmed -> {
+          trimmedZxid = trimmed;
           afterZxid = Math.max(received, trimmedZxid);
-          sentThrough = Math.max(afterZxid, progress.marks.sentThrough());
-          newestAfter = progress.marks.newestAfter();
           if (afterZxid >= dueThrough) {
             finished.run();
           } else {
@@ -128,70 +121,77 @@ final class LogCompaction {
           if (page.size() == PAGE_ROWS) {
             readKept(page.getLast(), anchor);
           } else {
-            readLogs(anchor);
+            LogReader folded = new LogReader(context, session);
+            folded.addFolded(0, trimmedZxid);
+            weigh(folded, anchor);
           }
         });
   }
 
-  private void readLogs(Watch anchor) {
-    LogReader logs = new LogReader(context, session);
-    logs.addFolded(newestAfter, trimmedZxid);
-    logs.addLog(
-        new LogPosition.EndOf(Math.clamp(newestAfter, trimmedZxid, afterZxid)),
-        throughZxid,
-        trimmedZxid);
-    logs.addShared(watches, this::owedAfter, afterZxid, throughZxid);
-    readOn(logs, anchor);
-  }
-
-  /** One lost event is enough to show that a persistent watch cannot be served. */
-  private long owedAfter(Watch watch) {
-    if (!watches.contains(watch) || (watch.isPersistent() && lostZxid > 0)) {
-      return Long.MAX_VALUE;
+  private void weigh(LogReader folded, Watch anchor) {
+    if (folded.overtakenThrough() > 0) {
+      finished.run();
+    } else if (folded.foldedBytes() > MAX_FOLDED_BYTES) {
+      lostZxid = trimmedZxid;
+      readLogs(0, anchor);
+    } else if (folded.isFinished()) {
+      readLogs(MAX_FOLDED_BYTES - folded.foldedBytes(), anchor);
+    } else {
+      folded.readOn(version, () -> true, _ -> {}, () -> weigh(folded, anchor));
     }
-    return watch.isPersistent()
-        ? Math.max(afterZxid, Math.min(newestAfter, sentThrough - 1))
-        : afterZxid;
   }
 
-  private void readOn(LogReader logs, Watch anchor) {
+  private void readLogs(long roomBytes, Watch anchor) {
+    LogReader logs = new LogReader(context, session);
+    logs.addLog(new LogPosition.EndOf(trimmedZxid), throughZxid, trimmedZxid);
+    logs.addShared(
+        watches, it -> watches.contains(it) ? afterZxid : Long.MAX_VALUE, afterZxid, throughZxid);
+    readOn(logs, roomBytes, anchor);
+  }
+
+  private void readOn(LogReader logs, long roomBytes, Watch anchor) {
     if (logs.overtakenThrough() > 0) {
       finished.run();
     } else if (logs.isFinished()) {
+      fold(roomBytes);
       context.transactionRunner().submit(new Piece(List.copyOf(firstChanges.values()), anchor));
     } else {
-      logs.readOn(version, () -> true, this::note, () -> readOn(logs, anchor));
+      logs.readOn(version, () -> true, this::note, () -> readOn(logs, roomBytes, anchor));
     }
   }
 
   private void note(Change change) {
     for (Watch watch : change.allWatches()) {
-      if (!watches.contains(watch)) {
+      if (!watches.contains(watch) || (!watch.isPersistent() && change.zxid() <= afterZxid)) {
         continue;
       }
-      if (watch.isPersistent() && change.zxid() <= sentThrough) {
-        noteSent(change);
-      } else if (change.zxid() > afterZxid && (watch.isPersistent() || !hasItsAcl(change))) {
+      if (!hasItsAcl(change)) {
         lostZxid = Math.max(lostZxid, change.zxid());
-      } else if (change.zxid() > afterZxid) {
+      } else if (watch.isPersistent()) {
+        lastPersistentZxid = Math.max(lastPersistentZxid, change.zxid());
+        if (plainBytes <= MAX_PLAIN_BYTES && persistent.add(change)) {
+          plainBytes += LogPack.plainBytes(change);
+        }
+      } else {
         firstChanges.merge(watch, change, (one, other) -> one.compareTo(other) <= 0 ? one : other);
       }
     }
   }
 
-  /** What is kept of these has no gap, and ends with the last. */
-  private void noteSent(Change change) {
-    if (!hasItsAcl(change)) {
-      newestAfter = Math.max(newestAfter, change.zxid());
-    } else if (change.zxid() > newestAfter
-        && change.compareTo(crowdedOut) > 0
-        && newest.add(change)) {
-      newestBytes += LogPack.plainBytes(change);
+  private void fold(long roomBytes) {
+    while (!persistent.isEmpty() && plainBytes <= MAX_PLAIN_BYTES) {
+      List<Change> pack = new ArrayList<>();
+      int bytes = 0;
+      do {
+        bytes += LogPack.plainBytes(persistent.first());
+        pack.add(persistent.removeFirst());
+      } while (!persistent.isEmpty()
+          && bytes + LogPack.plainBytes(persistent.first()) <= LogPack.MAX_BYTES);
+      packs.add(LogPack.folding(pack, context.tail().format()));
     }
-    while (!newest.isEmpty()
-        && (newestBytes > MAX_NEWEST_BYTES || newest.first().zxid() <= newestAfter)) {
-      crowdedOut = newest.first();
-      newestBytes -= LogPack.plainBytes(newest.removeFirst());
+    if (!persistent.isEmpty() || packs.stream().mapToInt(LogPack::storedBytes).sum() > roomBytes) {
+      packs.clear();
+      lostZxid = Math.max(lostZxid, lastPersistentZxid);
     }
   }
 
@@ -227,7 +227,8 @@ final class LogCompaction {
 
     @Override
     public int weightBytes() {
-      return piece.stream().mapToInt(Change::weightBytes).sum();
+      return piece.stream().mapToInt(Change::weightBytes).sum()
+          + packs.stream().mapToInt(LogPack::storedBytes).sum();
     }
 
     @Override
@@ -247,16 +248,13 @@ final class LogCompaction {
       tables.watchTables().dependOnSubscription(session, anchor, txn.builder());
       boolean isLast = piece.size() == left.size();
       piece.forEach(change -> tables.unconfirmed().keep(session, change, txn.builder()));
-      if (isLast && lostZxid > 0) {
-        tables.unconfirmed().noteLost(session, lostZxid, txn.builder());
-      }
       if (isLast) {
         tables.watchTables().trim(session, throughZxid, txn.builder());
-        tables.unconfirmed().dropFolded(session, throughZxid, txn.builder());
-        if (!newest.isEmpty() && lostZxid == 0) {
-          LogPack pack = LogPack.folding(List.copyOf(newest), context.tail().format());
-          tables.unconfirmed().keepFolded(session, pack, txn.builder());
+        if (lostZxid > 0) {
+          tables.unconfirmed().noteLost(session, lostZxid, txn.builder());
+          tables.unconfirmed().dropFolded(session, lostZxid, txn.builder());
         }
+        packs.forEach(pack -> tables.unconfirmed().keepFolded(session, pack, txn.builder()));
       }
     }
 

@@ -27,19 +27,16 @@ public final class UnconfirmedEvents {
   private static final byte EVENT = (byte) 0xfe;
   private static final byte MARK = (byte) 0xff;
 
-  /** Each has one kind of writer, so that none has to read it first. */
-  private static final byte SENT = 'a';
-
+  /**
+   * Each has one kind of writer, so that none has to read it first. Servers of 0.4 left the marks
+   * a, e and f too, which said what had been sent or seemed to have arrived. They prove nothing.
+   */
   private static final byte FORGOTTEN = 'b';
+
   private static final byte LOST = 'c';
   private static final byte SHED = 'd';
 
-  /** Servers of 0.4 took a close to confirm events, and left this mark. It proves nothing. */
-  private static final byte ARRIVED = 'e';
-
-  /** These two begin with a zero, since older servers take an unknown mark for a loss. */
-  private static final byte NEWEST = 'f';
-
+  /** It begins with a zero, since older servers take an unknown mark for a loss. */
   private static final byte BY_XID = 'g';
 
   /** A tally has room for two counts that servers of 0.3 go by. This tells them of none. */
@@ -48,12 +45,10 @@ public final class UnconfirmedEvents {
   /**
    * What is known of the events that are not kept.
    *
-   * @param sentThrough the events of persistent watches through this zxid have been sent
-   * @param newestAfter the newest few kB of those are after this one
    * @param mustHaveSeen a client that has seen less may be owed an event that is no longer kept
    * @param shedThrough the same, for its persistent watches only
    */
-  public record Marks(long sentThrough, long newestAfter, long mustHaveSeen, long shedThrough) {}
+  public record Marks(long mustHaveSeen, long shedThrough) {}
 
   private final Versionstamps versionstamps;
 
@@ -94,20 +89,12 @@ public final class UnconfirmedEvents {
     mark(session, FORGOTTEN, replyZxid, into);
   }
 
-  public void noteSent(long session, long throughZxid, TransactionBuilder into) {
-    mark(session, SENT, throughZxid, into);
-  }
-
-  /** It names the mark that it goes with, since a server of 0.3 may move that alone. */
-  public void noteNewest(long session, long afterZxid, long sentThrough, TransactionBuilder into) {
-    byte[] stretch =
-        ByteBuffer.allocate(2 * Long.BYTES).putLong(sentThrough).putLong(afterZxid).array();
-    into.add(versionstamps.set(Keyspace.log(session).append(MARK, NEWEST), 0, stretch));
-  }
-
-  /** It counts only as far as the log has been trimmed. */
+  /**
+   * It counts only as far as the log has been trimmed. It replaces no other, since a connection and
+   * a compaction may fold one stretch into different packs.
+   */
   public void keepFolded(long session, LogPack pack, TransactionBuilder into) {
-    pack.write(position -> key(begin(session), position), into);
+    into.add(new Mutation.Set(key(begin(session), pack.last()), pack.value()));
   }
 
   /** The first of the folded events after one, up to and including a zxid. */
@@ -147,18 +134,14 @@ public final class UnconfirmedEvents {
         rows -> rows.isEmpty() ? List.of() : LogPack.decode(rows.getFirst()));
   }
 
-  /** Notes that the change with this zxid was never sent, and is not kept. */
+  /** Notes that the change with this zxid may be owed, and is not kept. */
   public void noteLost(long session, long zxid, TransactionBuilder into) {
     mark(session, LOST, zxid, into);
   }
 
-  /** Notes the last event that may be on its way and had no room. A zero says that none is. */
+  /** Notes the last event of a persistent watch that was sent, and is not kept. */
   public void noteShed(long session, long zxid, TransactionBuilder into) {
-    if (zxid == 0) {
-      into.add(new Mutation.Clear(Keyspace.log(session).append(MARK, SHED)));
-    } else {
-      mark(session, SHED, zxid, into);
-    }
+    mark(session, SHED, zxid, into);
   }
 
   /** The session's client has shown that it matches replies by their xids, and not by order. */
@@ -177,25 +160,17 @@ public final class UnconfirmedEvents {
   }
 
   private Marks decode(List<Row> rows) {
-    long sentThrough = 0;
-    long newestAfter = 0;
     long mustHaveSeen = 0;
     long shedThrough = 0;
     for (Row row : rows) {
-      ByteBuffer value = ByteBuffer.wrap(row.value());
-      long zxid = versionstamps.get(value);
+      long zxid = versionstamps.get(ByteBuffer.wrap(row.value()));
       switch (row.key().bytes()[row.key().length() - 1]) {
-        case SENT -> {
-          sentThrough = zxid;
-          newestAfter = zxid;
-        }
-        case NEWEST -> newestAfter = value.getLong() == sentThrough ? value.getLong() : sentThrough;
+        case FORGOTTEN, LOST -> mustHaveSeen = Math.max(mustHaveSeen, zxid);
         case SHED -> shedThrough = zxid;
-        case ARRIVED, BY_XID -> {}
-        default -> mustHaveSeen = Math.max(mustHaveSeen, zxid);
+        default -> {}
       }
     }
-    return new Marks(sentThrough, newestAfter, mustHaveSeen, shedThrough);
+    return new Marks(mustHaveSeen, shedThrough);
   }
 
   public void noteTally(long session, Tally tally, TransactionBuilder into) {

@@ -247,8 +247,9 @@ public final class WatchTables {
     into.takeTurn(Keyspace.turn("watches " + session));
   }
 
-  /** Drops the entries up to and including the zxid. */
+  /** Drops the entries up to and including the zxid. It conflicts with any other trim. */
   public void trim(long session, long throughZxid, TransactionBuilder into) {
+    into.takeTurn(Keyspace.turn("log " + session));
     trim(Keyspace.log(session), throughZxid, into);
     into.add(versionstamps.set(Keyspace.log(session), throughZxid, PRESENT));
   }

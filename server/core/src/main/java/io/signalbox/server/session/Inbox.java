@@ -142,6 +142,10 @@ abstract class Inbox extends Outbox {
     return callCount > 0 || backlog != null;
   }
 
+  final boolean hasJustOneCall() {
+    return callCount == 1 && backlog == null;
+  }
+
   /** How many unanswered calls have been decoded. */
   final int callCount() {
     return callCount;

@@ -78,6 +78,11 @@ record WatchingClient(Session session, Connection connection, Lease lease) imple
   }
 
   @Override
+  public void sendOn() {
+    session.context.loop().execute(connection::retire);
+  }
+
+  @Override
   public long answeredZxid() {
     return connection.answeredZxid();
   }
@@ -125,6 +130,11 @@ record WatchingClient(Session session, Connection connection, Lease lease) imple
   @Override
   public boolean hasCalls() {
     return connection.hasCalls();
+  }
+
+  @Override
+  public boolean awaitsSecondCall() {
+    return connection.hasJustOneCall() && connection.takesCalls();
   }
 
   @Override

@@ -292,7 +292,7 @@ public final class LogReader {
     return firstFoldedZxid;
   }
 
-  long foldedBytes() {
+  public long foldedBytes() {
     return foldedBytes;
   }
 

@@ -114,7 +114,7 @@ final class Restoration {
     }
     if (catchUp.firstFoldedZxid() <= trimmedZxid) {
       watches.replayAfter(catchUp.firstFoldedZxid() - 1);
-      watcher.garbage.retention.noteInherited(catchUp.foldedBytes());
+      watcher.garbage.retention.noteInherited(catchUp.foldedBytes(), trimmedZxid);
     }
     watches.holdBackAfter(catchUp.readThrough());
     watcher.finishStep();
@@ -189,18 +189,53 @@ final class Restoration {
       catchUp.readOn(client.cursor(), client::isOpen, this::replay, this::notePage);
       return true;
     }
-    if (owesReply) {
-      owesReply = false;
-      watcher.answerPiece(Reply.EMPTY);
-    } else if (listEnd == null || !decideOnList(holdsUpNextCall())) {
+    if (owesReply ? !answerPiece() : listEnd == null || !decideOnList(holdsUpNextCall())) {
       return false;
     }
     watcher.finishStep();
     return true;
   }
 
+  /**
+   * Answers the piece unless that must wait, and tells whether anything has been done.
+   *
+   * <p>A client that only listens gets no other reply, so this one must move its zxid past what has
+   * been repeated. But that would also hide a later piece's events. If there may be such, the
+   * answer waits for the client's next frame.
+   */
+  private boolean answerPiece() {
+    if (!watches.hasHadPersistent() || !client.awaitsSecondCall()) {
+      return answerPiece(watches.knownZxid());
+    }
+    boolean listsFirst = identity.handshake().hasReadOnlyByte();
+    if (listsFirst && listEnd != null && watches.hasDoubtful() && listEnd.decide(null, false)) {
+      return true;
+    }
+    boolean isHeldUp = !catchUp.isFinished() || watches.hasUndeliveredThrough(client.cursor());
+    boolean mayGoOn = listEnd != null && watches.hasDoubtful();
+    if (!(isHeldUp || watches.hasPersistentAfterLastReply()) || (mayGoOn && !listsFirst)) {
+      return answerPiece(watches.knownZxid());
+    }
+    if (isHeldUp || mayGoOn || (watches.mayOweUnnamed() && client.pingedNanos().isEmpty())) {
+      return false;
+    }
+    answerPiece(client.cursor());
+    watcher.garbage.retention.noteReplayed();
+    return true;
+  }
+
+  /** A zero will not do: Node.js would claim at its next reconnect to have seen nothing. */
+  private boolean answerPiece(long zxid) {
+    owesReply = false;
+    client.answer(zxid, Reply.EMPTY);
+    return true;
+  }
+
   /** Whether its reply would overtake an event that the client may yet ask for. */
   boolean holdsUpNextCall() {
+    if (owesReply) {
+      return true;
+    }
     return client.nextCall() instanceof Call call
         && !(call.request() instanceof Request.SetWatches
             || call.request() instanceof Request.Proof

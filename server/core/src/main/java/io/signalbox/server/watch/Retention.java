@@ -2,45 +2,40 @@ package io.signalbox.server.watch;
 
 import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.server.schema.Change;
-import io.signalbox.server.schema.LogPack;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Decides for how long the store keeps what one connection has sent. No client confirms an event,
- * and that one keeps sending does not show what it has received: a slow link may be minutes behind.
+ * Decides for how long the store keeps what one connection has sent. Only the zxid in a client's
+ * next handshake shows what it has received, and only a reply moves that. So no event goes without
+ * a <i>mark</i>, and a client that comes back with a lower zxid expires.
  *
- * <p>There is one horizon. What was sent before a {@linkplain SubscriptionGc round} is kept until
- * that round is {@link #LONGEST_LAG} old or has {@link #MAX_BYTES_IN_FLIGHT} behind it, and for as
- * long as the socket still has it, unless the session's share has no room. Two things outlast it:
- *
- * <ul>
- *   <li>the saved event of a one-shot watch, until a reply that followed it has passed the horizon.
- *       A client that lacks it even then is known by its zxid;
- *   <li>the <i>newest</i> few kB of the persistent watches' events, until the same, or for as long
- *       as the slowest link could hold them.
- * </ul>
+ * <p>Events go once a reply has followed them, and that is minutes ago, since a slow link may be so
+ * far behind. The others stay for as long as the session's share has room. When it has none, the
+ * client is sent on: its next connection repeats them, and answers its list of watches with a new
+ * zxid. Only if that cannot help are they <i>shed</i> (journal/bug-time-passed-for-a-receipt.md).
  *
  * <p>Events lie in the session's log and in the shared feed, among changes that were not sent to
  * it. When those must go and the events must not, the {@link LogPacker} <i>folds</i> that stretch.
- * Events that have no room even so are <i>shed</i>. A mark then says that they are gone, until they
- * would have gone anyway. That the socket is rid of them shows nothing: a proxy takes for its
- * client.
  */
 final class Retention {
+  private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
+
   /** With two more rounds this is within the time for which the shared feed waits for a session. */
   private static final Duration LONGEST_LAG = Duration.ofMinutes(4);
 
-  /** The sockets of a link with a proxy hold less, so an event with so much behind it has come. */
-  private static final long MAX_BYTES_IN_FLIGHT = 16 << 20;
+  /** Events that no reply has followed by then are folded, well before a compaction is due. */
+  private static final Duration TIME_FOR_A_REPLY = Duration.ofMinutes(2);
 
-  /** A link of 1 kB a second. A client that hears nothing at all hangs up. */
-  private static final long MAX_NANOS_A_BYTE = 1_000_000;
+  /** About a million events. To repeat many more would hold up the client's next reconnect. */
+  private static final long MAX_REPEATED_BYTES = 64 << 20;
 
-  /** About a hundred events. The newest are one to two times this. */
-  private static final int NEWEST_BYTES = 4096;
+  /** Any session may keep so much, however many others do. */
+  private static final int SMALL_BYTES = 8192;
 
   /** Past so many saved events, those that a reply has followed wait for only one round. */
   private static final int MAX_SAVED_EVENTS = 1000;
@@ -57,22 +52,33 @@ final class Retention {
     private final long lastEvent = lastEventZxid;
     private final long eventBytes = allEventBytes;
     private final long unconfirmed = lastUnconfirmed;
-    private final long arrivedByNanos = drainedNanos + LONGEST_LAG.toNanos();
 
     /** Every event through this zxid had been sent. */
-    private final long delivered = lastDelivered;
+    private final long delivered;
 
     /** Since the round before: whether the shared feed had anything for the session. */
-    private boolean hadShared;
+    private final boolean hadShared;
 
-    private boolean hadEvents;
+    /** A reply has followed its events in time. */
+    private boolean isFollowed;
+
     private int saved;
     private long storedBytes;
+
+    Round(long delivered, boolean hadShared) {
+      this.delivered = delivered;
+      this.hadShared = hadShared;
+    }
+
+    boolean isOlderThan(Duration age) {
+      return client.processedNanos() - nanos >= age.toNanos();
+    }
   }
 
   private final WatchClient client;
   private final FeedReader feedReader;
   private final WatchBudget.Share share;
+  private final long session;
 
   /** Oldest first. One that found nothing to keep is left out. */
   private final List<Round> rounds = new ArrayList<>(0);
@@ -82,42 +88,25 @@ final class Retention {
 
   private long allEventBytes;
 
-  /** The same two figures from before the newest, and from before those that will be. */
-  private long olderZxid;
-
-  private long olderBytes;
-  private long nextOlderZxid;
-  private long nextOlderBytes;
-
-  /** The same again, from after the last <i>burst</i>: a zxid with a whole pack of events. */
-  private long burstZxid;
-
-  private long burstBytes;
-
-  /** The round of a burst that was among the newest and had no room, while it may be on its way. */
-  private @Nullable Round shedBurst;
+  /** About how much of that a reply has followed. */
+  private long followedBytes;
 
   /** At the last round. */
   private long lastDelivered;
 
+  private long lastRoundsEvent;
   private long lastAnswered;
   private long lastUnconfirmed;
-  private long lastSentBytes;
-
-  /** When the slowest link would have carried those bytes. */
-  private long drainedNanos;
 
   private long savedEvents;
   private long forgottenThrough;
-
-  /** How far the horizon would be if there were room for everything. */
-  private long releasedThrough;
 
   /** Events after this zxid were still in the socket, and so cannot have arrived. */
   private long takenThrough;
 
   private long droppedThrough;
   private long lastShed;
+  private boolean hasSentOn;
 
   /** The last round that is to be folded, and how far the log has been. */
   private @Nullable Round toFold;
@@ -127,8 +116,10 @@ final class Retention {
   /** Of the events that have been dropped or folded. */
   private long unloggedBytes;
 
-  /** Of what earlier connections have folded. */
-  private long inheritedBytes;
+  /** What is folded from before its rounds: its size in the store, and where it ends. */
+  private long olderBytes;
+
+  private long olderThrough;
 
   /** The last event of a persistent watch that the session no longer subscribes to. */
   private long lastUnfoldable;
@@ -137,36 +128,32 @@ final class Retention {
     this.client = watcher.client;
     this.feedReader = watcher.feedReader;
     this.share = watcher.share;
+    this.session = watcher.identity.session();
   }
 
-  /** A persistent watch has been sent this. The events of one zxid are kept or dropped together. */
+  /** A persistent watch has been sent this. */
   void noteSent(Change event) {
-    if (event.zxid() > lastEventZxid && allEventBytes - nextOlderBytes >= NEWEST_BYTES) {
-      olderZxid = nextOlderZxid;
-      olderBytes = nextOlderBytes;
-      nextOlderZxid = lastEventZxid;
-      nextOlderBytes = allEventBytes;
-    }
     lastEventZxid = Math.max(lastEventZxid, event.zxid());
     allEventBytes += HEADER_BYTES + event.eventBody().length;
-    if (allEventBytes - Math.max(olderBytes, burstBytes) > LogPack.MAX_BYTES
-        || event.zxid() == burstZxid) {
-      burstZxid = lastEventZxid;
-      burstBytes = allEventBytes;
-    }
   }
 
   long lastEventZxid() {
     return lastEventZxid;
   }
 
-  /** The newest events are those after this zxid. */
-  long newestAfter() {
-    return olderZxid;
+  /** Earlier connections have folded so much, through the zxid. */
+  void noteInherited(long storedBytes, long throughZxid) {
+    olderBytes = Math.max(olderBytes, storedBytes);
+    olderThrough = Math.max(olderThrough, throughZxid);
   }
 
-  void noteInherited(long storedBytes) {
-    inheritedBytes = Math.max(inheritedBytes, storedBytes);
+  /** The answer to its list has followed a replay, which can thus go without any later event. */
+  void noteReplayed() {
+    if (rounds.isEmpty() && lastEventZxid > droppedThrough) {
+      Round replay = new Round(client.answeredZxid(), true);
+      replay.storedBytes = allEventBytes;
+      rounds.add(replay);
+    }
   }
 
   /** A subscription is about to go, whose watch was told of a change with this zxid. */
@@ -175,85 +162,82 @@ final class Retention {
   }
 
   /**
-   * Moves the horizon over the earlier rounds, and adds one.
+   * Decides on the earlier rounds, and adds one.
    *
    * @param delivered every event through this zxid has been sent
    * @param saved how many events of one-shot watches the round saves
    * @param unconfirmed the zxid of the last event that was saved, or was for a persistent watch
    */
   void beginRound(long delivered, int saved, long unconfirmed, boolean hadShared) {
-    long nowNanos = client.processedNanos();
+    boolean hasReplied = client.answeredZxid() > lastAnswered;
+    followedBytes = hasReplied ? allEventBytes : followedBytes;
     savedEvents += saved;
     if (!rounds.isEmpty()) {
-      moveHorizon(nowNanos);
+      decideOnRounds();
     }
-    if (shedBurst != null && shedBurst.arrivedByNanos <= nowNanos) {
-      shedBurst = null;
-    }
-    if (packThrough() == 0) {
+    if (lastRoundsEvent <= droppedThrough) {
       drop(lastDelivered, 0);
     }
-    long aheadNanos =
-        Math.max(0, drainedNanos - nowNanos)
-            + (client.sentBytes() - lastSentBytes) * MAX_NANOS_A_BYTE;
-    drainedNanos = nowNanos + Math.min(aheadNanos, MAX_BYTES_IN_FLIGHT * MAX_NANOS_A_BYTE);
-    lastSentBytes = client.sentBytes();
     lastDelivered = delivered;
-    lastUnconfirmed = Math.max(lastUnconfirmed, unconfirmed);
-    boolean mayConfirm = lastUnconfirmed > forgottenThrough && client.answeredZxid() > lastAnswered;
+    lastRoundsEvent = lastEventZxid;
     lastAnswered = client.answeredZxid();
+    lastUnconfirmed = Math.max(lastUnconfirmed, unconfirmed);
+    boolean mayConfirm = lastUnconfirmed > forgottenThrough && hasReplied;
     if (saved > 0 || mayConfirm || lastEventZxid > droppedThrough) {
-      Round round = new Round();
+      Round round = new Round(delivered, hadShared);
       round.saved = saved;
-      round.hadEvents = rounds.isEmpty() || rounds.getLast().eventBytes < allEventBytes;
-      round.hadShared = hadShared;
       rounds.add(round);
     }
   }
 
-  private void moveHorizon(long nowNanos) {
-    // Only a session whose persistent watches have had events lately has to know.
-    long takenBytes = lastEventZxid > releasedThrough ? client.takenBytes() : -1;
+  private void decideOnRounds() {
+    // Only a session whose persistent watches have events that are kept has to know.
+    long takenBytes = lastEventZxid > droppedThrough ? client.takenBytes() : -1;
     boolean hurries = share.isStoreShortOfRoom();
     if (toFold != null && isFoldDue()) {
       // It has had a whole round, and holds back the shared feed.
-      shedAll(toFold);
+      shed(toFold);
     }
     for (Round round : rounds) {
       takenThrough = round.sentBytes <= takenBytes ? round.delivered : takenThrough;
-      boolean isOverdue = isOverdue(round, nowNanos);
-      if (isOverdue
+      if (round.isOlderThan(LONGEST_LAG)
           || savedEvents > MAX_SAVED_EVENTS
           || (hurries && round.delivered <= takenThrough)) {
         forget(round);
       }
-      if ((isOverdue && !isUntaken(round))
-          || allEventBytes - round.eventBytes >= MAX_BYTES_IN_FLIGHT) {
-        releasedThrough = Math.max(releasedThrough, round.delivered);
-        dropAllButNewest(round, nowNanos);
-      } else if (round.lastEvent <= droppedThrough) {
-        drop(round.delivered, round.eventBytes);
-      } else if (isOverdue || (round.hadShared && !mayHoldShared(round))) {
-        fold(round);
+      decideOnEventsOf(round);
+    }
+    makeRoom();
+    if (isFoldDue() && lastUnfoldable > trimmedThrough()) {
+      shed(Math.min(lastUnfoldable, foldThrough()));
+    }
+    while (!rounds.isEmpty()
+        && rounds.getFirst().isOlderThan(LONGEST_LAG)
+        && rounds.getFirst().delivered <= trimmedThrough()) {
+      Round oldest = rounds.removeFirst();
+      if (oldest.lastEvent > droppedThrough) {
+        olderBytes += oldest.storedBytes;
+        olderThrough = Math.max(olderThrough, oldest.lastEvent);
       }
     }
-    makeRoom(nowNanos);
-    if (toFold != null && isFoldDue() && lastUnfoldable > trimmedThrough()) {
-      shedAll(toFold);
+  }
+
+  private void decideOnEventsOf(Round round) {
+    boolean isOverdue = round.isOlderThan(LONGEST_LAG);
+    boolean needsReply = round.isOlderThan(TIME_FOR_A_REPLY);
+    if (round.lastEvent <= droppedThrough) {
+      drop(round.delivered, round.eventBytes);
+    } else if (round.lastEvent <= foldedThrough) {
+      foldedThrough = Math.max(foldedThrough, round.delivered);
+    } else if (isOverdue && round.isFollowed && round.lastEvent <= takenThrough) {
+      shed(round);
+    } else if (isOverdue
+        || (needsReply && round.lastEvent > client.answeredZxid())
+        || (round.hadShared && !mayHoldShared(round))) {
+      fold(round);
+    } else {
+      round.isFollowed = needsReply;
     }
-    rounds.removeIf(
-        it ->
-            isOverdue(it, nowNanos)
-                && !(it.hadEvents && isUntaken(it))
-                && it.delivered <= (it.hadEvents ? droppedThrough : trimmedThrough()));
-  }
-
-  private static boolean isOverdue(Round round, long nowNanos) {
-    return nowNanos - round.nanos >= LONGEST_LAG.toNanos();
-  }
-
-  private boolean isUntaken(Round round) {
-    return round.lastEvent > Math.max(takenThrough, releasedThrough);
   }
 
   private boolean mayHoldShared(Round round) {
@@ -270,38 +254,47 @@ final class Retention {
     }
   }
 
-  private void makeRoom(long nowNanos) {
-    if (hasRoom()) {
-      return;
-    }
+  private void makeRoom() {
     Round last = rounds.getLast();
-    if (last.eventBytes - unloggedBytes < storedBytesAfter(trimmedThrough())) {
+    long answered = client.answeredZxid();
+    if (!hasRoom() && last.eventBytes - unloggedBytes < storedBytesAfter(trimmedThrough())) {
       fold(last);
     }
-    shedUntilThereIsRoom(nowNanos);
-    if (burstZxid > Math.max(olderZxid, droppedThrough) && !hasRoom()) {
-      olderZxid = burstZxid;
-      olderBytes = burstBytes;
-      nextOlderZxid = Math.max(nextOlderZxid, burstZxid);
-      nextOlderBytes = Math.max(nextOlderBytes, burstBytes);
-      shedBurst = last;
-      shedUntilThereIsRoom(nowNanos);
+    for (Round round : rounds) {
+      if (round.lastEvent <= answered && !hasRoom()) {
+        shed(round);
+      }
+    }
+    // A client that is far behind would not learn of the hang-up within its timeout.
+    boolean mayMove = !hasSentOn && last.lastEvent <= takenThrough && lastShed <= answered;
+    if (mayMove && (!hasRoom() || allEventBytes - followedBytes >= MAX_REPEATED_BYTES)) {
+      hasSentOn = true;
+      toFold = null;
+      share.keep(keptBytes());
+      LOG.info(
+          "Session 0x{} is made to reconnect, since too many events have followed its last request",
+          Long.toHexString(session));
+      client.sendOn();
+    } else if (!hasRoom()) {
+      shed(last);
+      share.keep(0);
     }
   }
 
-  private void shedUntilThereIsRoom(long nowNanos) {
-    for (int i = 0; i < rounds.size() && !hasRoom(); i++) {
-      dropAllButNewest(rounds.get(i), nowNanos);
-      lastShed = Math.max(lastShed, Math.min(rounds.get(i).lastEvent, droppedThrough));
-    }
-  }
-
-  /** Charges the session's share. Until they are folded, events count as their frames. */
+  /** Charges the session's share. */
   private boolean hasRoom() {
-    inheritedBytes = droppedThrough < rounds.getFirst().delivered ? inheritedBytes : 0;
+    olderBytes = droppedThrough < olderThrough ? olderBytes : 0;
+    return share.keep(keptBytes()) || keptBytes() <= SMALL_BYTES;
+  }
+
+  /** Until they are folded, events count as their frames. */
+  private long keptBytes() {
     long unfoldedBytes = toFold != null && isFoldDue() ? toFold.eventBytes - unloggedBytes : 0;
-    return share.keep(
-        inheritedBytes + Math.max(0, unfoldedBytes) + storedBytesAfter(droppedThrough));
+    return olderBytes + Math.max(0, unfoldedBytes) + storedBytesAfter(droppedThrough);
+  }
+
+  boolean hasSentOn() {
+    return hasSentOn;
   }
 
   private long storedBytesAfter(long zxid) {
@@ -312,19 +305,14 @@ final class Retention {
     return bytes;
   }
 
-  private void dropAllButNewest(Round round, long nowNanos) {
-    if (round.arrivedByNanos <= nowNanos
-        || round.lastEvent <= Math.max(olderZxid, droppedThrough)) {
-      drop(round.delivered, round.eventBytes);
-    } else {
-      drop(olderZxid, olderBytes);
-      fold(round);
-    }
+  private void shed(Round round) {
+    shed(round.lastEvent);
+    drop(round.delivered, round.eventBytes);
   }
 
-  private void shedAll(Round round) {
-    drop(round.delivered, round.eventBytes);
-    lastShed = Math.max(lastShed, round.lastEvent);
+  private void shed(long lastEvent) {
+    lastShed = Math.max(lastShed, lastEvent);
+    drop(lastEvent, 0);
   }
 
   private void drop(long throughZxid, long eventBytes) {
@@ -333,7 +321,7 @@ final class Retention {
   }
 
   private void fold(Round last) {
-    long after = toFold == null ? 0 : toFold.delivered;
+    long after = foldThrough();
     for (Round round : rounds) {
       if (round.delivered > after && round.delivered <= last.delivered) {
         round.storedBytes = 0;
@@ -344,7 +332,7 @@ final class Retention {
 
   /** How far the log should be packed, or zero if it has no event that is kept. */
   long packThrough() {
-    return !rounds.isEmpty() && rounds.getLast().lastEvent > droppedThrough ? lastDelivered : 0;
+    return lastRoundsEvent > trimmedThrough() ? lastDelivered : 0;
   }
 
   boolean isFoldDue() {
@@ -403,9 +391,8 @@ final class Retention {
     return forgottenThrough;
   }
 
-  /** The last event that may be on its way and had no room, or zero. */
+  /** The last event that has been shed, or zero. */
   long shedThrough() {
-    boolean mayBeOnItsWay = shedBurst != null || lastShed > releasedThrough;
-    return mayBeOnItsWay ? lastShed : 0;
+    return lastShed;
   }
 }

@@ -65,6 +65,10 @@ final class SessionWatches implements HeldWatches {
    */
   private long replayAfterZxid;
 
+  /** The last change that has fired a persistent watch, even if an ACL withheld it. */
+  private long lastPersistentZxid;
+
+  private boolean mayOweUnnamed;
   private boolean hasHadPersistent;
   private boolean hasWithheldAtList;
   private long pathChars;
@@ -301,6 +305,7 @@ final class SessionWatches implements HeldWatches {
     }
     arm(local, zxid);
     local.listedAt = version;
+    mayOweUnnamed |= !local.isRestored();
     return true;
   }
 
@@ -406,6 +411,16 @@ final class SessionWatches implements HeldWatches {
     return progress + client.answeredZxid();
   }
 
+  /** Whether a persistent watch has had a change that the next connection would look at again. */
+  boolean hasPersistentAfterLastReply() {
+    return lastPersistentZxid > knownZxid();
+  }
+
+  /** Whether a further piece, or a login, might yet get an event from before the cursor. */
+  boolean mayOweUnnamed() {
+    return mayOweUnnamed || hasWithheldAtList;
+  }
+
   /** The zxid that the client has once it has had all replies. */
   long knownZxid() {
     return Math.max(lastZxidSeen, client.answeredZxid());
@@ -488,6 +503,7 @@ final class SessionWatches implements HeldWatches {
       if (changes().isEmpty()) {
         giveBackQueue();
       }
+      mayOweUnnamed |= !fires && concerned.stream().anyMatch(LocalSubscription::isUnused);
       if (fires) {
         // One event serves every watch that it concerns, at the client and so here.
         boolean isSent = client.tell(change);
@@ -529,7 +545,8 @@ final class SessionWatches implements HeldWatches {
       // One that is not listed yet has had all that came before, since delivery waits for it.
       if (mayBeHeld && isNewsTo(local, change)) {
         local.noteToldThrough(change);
-        watcher.garbage.notePersistent(change, isSent, local.isRestored());
+        lastPersistentZxid = Math.max(lastPersistentZxid, change.zxid());
+        watcher.garbage.notePersistent(change, isSent);
       }
     } else if (!isSent && mayBeHeld && change.zxid() <= local.listedAt) {
       // A login may follow the list. Meanwhile it stays armed, for a deletion that its node shows.

@@ -47,6 +47,9 @@ public interface WatchClient {
 
   void close();
 
+  /** Makes the client reconnect, as a drain does. */
+  void sendOn();
+
   /** The highest zxid of this connection's replies. */
   long answeredZxid();
 
@@ -75,6 +78,9 @@ public interface WatchClient {
 
   /** Whether any call is unanswered, even one that has yet to be decoded. */
   boolean hasCalls();
+
+  /** Whether just one call is unanswered, and the connection would take another. */
+  boolean awaitsSecondCall();
 
   /** The oldest unanswered call, if it has been decoded. */
   @Nullable Call nextCall();

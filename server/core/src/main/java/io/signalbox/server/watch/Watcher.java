@@ -204,7 +204,7 @@ public final class Watcher {
 
   private boolean beginChore() {
     if (redirection != null) {
-      return garbage.beginToMark();
+      return false;
     }
     if (hasChores && garbage.beginStep()) {
       return true;
@@ -320,19 +320,11 @@ public final class Watcher {
   public boolean serve(Request.SetWatches piece) {
     List<Listed> listed = Listed.in(piece, watches);
     if (checkRoomFor(Listed.unready(listed)) != ErrorCode.OK) {
-      answerPiece(Reply.refusal(ErrorCode.BAD_ARGUMENTS));
+      client.answer(watches.knownZxid(), Reply.refusal(ErrorCode.BAD_ARGUMENTS));
       return false;
     }
     restoration().serve(piece, listed);
     return true;
-  }
-
-  /**
-   * A newer zxid would tell the client that it has had the later pieces' events too. Nor will zero
-   * do: the Node.js client keeps it, and would claim at its next reconnect to have seen nothing.
-   */
-  void answerPiece(Reply reply) {
-    client.answer(watches.knownZxid(), reply);
   }
 
   /** A login has been answered. */
@@ -447,7 +439,12 @@ public final class Watcher {
     }
     tallies.close(true);
     watches.close();
-    share.keep(0);
+    if (garbage.retention.hasSentOn()) {
+      // Its events stay until the first round of its next connection.
+      context.loop().schedule(Duration.ofNanos(2 * identity.timeoutNanos), () -> share.keep(0));
+    } else {
+      share.keep(0);
+    }
     abandoned.begin();
     feedReader.withdraw(this);
   }

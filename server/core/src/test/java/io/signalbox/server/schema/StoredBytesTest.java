@@ -278,7 +278,6 @@ class StoredBytesTest {
         into -> {
           UnconfirmedEvents unconfirmed = tables.unconfirmed();
           unconfirmed.keep(SESSION, new Change(OLD_ZXID, 3, EventType.DELETED, "/a/b", ACL), into);
-          unconfirmed.noteSent(SESSION, OLD_ZXID, into);
           unconfirmed.forget(SESSION, OLD_ZXID - 1, into);
           unconfirmed.noteLost(SESSION, OLD_ZXID, into);
         });
@@ -286,9 +285,6 @@ class StoredBytesTest {
     List<Change> last = List.of(new Change(OLD_ZXID, 3, EventType.DELETED, "/a/b", ACL));
     var copy = LogPack.folding(last, Release.FORMAT_0_3);
     show("A copy of those", into -> tables.unconfirmed().keepFolded(SESSION, copy, into));
-    show(
-        "Where the newest events begin",
-        into -> tables.unconfirmed().noteNewest(SESSION, OLD_ZXID - 1, OLD_ZXID, into));
     var earlier = new Tally.Earlier(3, 4, List.of(new Tally.Gone(6, 7)));
     byte[] filter = Tally.filterOf(List.of(Watch.data("/a")), 0);
     Tally tally = new Tally(5, true, OLD_ZXID, filter, earlier);
