@@ -95,7 +95,7 @@ final class Guards {
         .stream()
         .filter(Call::isPlaced)
         .findFirst()
-        .map(first -> first.reply.zxid() >= change.zxid())
+        .map(first -> first.reply.zxid() > change.afterZxid())
         .orElse(true);
   }
 
