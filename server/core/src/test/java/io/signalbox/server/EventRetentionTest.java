@@ -117,6 +117,24 @@ class EventRetentionTest extends MovingWatcher {
             : watcher.setWatches(NONE, List.of("/x"), NONE));
   }
 
+  /** Curator opens a new session unasked, a timeout after its connection has ended. */
+  @Test
+  void andItsNodesAreGoneWithinATimeoutOfTheHangUp() {
+    watcher.must(create("/lock", EPHEMERAL), addWatch("/a", false));
+    watcher.stopReading();
+    watcher.send(set("/a", "v"));
+    rig.runFor(ofSeconds(300));
+    watcher.cut();
+    watcher.connect(2);
+
+    watcher.send(watcher.setPersistentWatches(List.of("/a"), NONE));
+    rig.await(() -> !watcher.isConnected());
+
+    writer.must(exists("/lock", true));
+    rig.runFor(ofSeconds(10));
+    assertThat(writer.events()).containsExactly("DELETED /lock");
+  }
+
   @Test
   void aStoreThatHasBeenFullKeepsNoEventsThatAReplyHasFollowed() {
     watcher.must(addWatch("/a", false));
@@ -203,9 +221,23 @@ class EventRetentionTest extends MovingWatcher {
 
   @Test
   @ExpectedToFail(
-      value = "The event of a watch that is set again is not saved",
+      value = "Only a few events of watches that are set again are saved",
       withExceptions = AssertionError.class)
-  void aWatchOnDataThatWasSetAgainGetsItsFirstChange() {
+  void aBusyWatchThatWasSetAgainGetsItsFirstChange() {
+    for (int i = 0; i < 100; i++) {
+      watcher.must(get("/a", true), set("/a", "v"));
+    }
+    watcher.frames.clear();
+
+    assertGetsItsFirstChange();
+  }
+
+  @Test
+  void soDoesAQuietOne() {
+    assertGetsItsFirstChange();
+  }
+
+  private void assertGetsItsFirstChange() {
     watcher.must(get("/a", true));
     watcher.stopReading();
     writer.must(set("/a", "v"));

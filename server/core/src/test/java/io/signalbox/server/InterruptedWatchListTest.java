@@ -148,6 +148,7 @@ class InterruptedWatchListTest extends MovingWatcher {
     rig.runFor(ofMillis(50));
     rig.server(1).pause();
     watcher.connect(0);
+    watcher.must(watcher.fullPiece(NONE, NONE));
     watcher.cut();
     watcher.connect(2);
 
@@ -157,6 +158,24 @@ class InterruptedWatchListTest extends MovingWatcher {
     rig.server(1).resume();
     rig.runFor(ofSeconds(2));
     assertThat(watcher.hasReply(read)).isTrue();
+    assertThat(watcher.events()).hasSize(FULL + 1);
+  }
+
+  @Test
+  void soDoesTheStoreIfNoPieceOfThatListHasBeenAnswered() {
+    beginLike(Library.GO);
+    watcher.outcomes(times(FULL + 1, i -> exists(PATHS.get(i), true)));
+    watcher.must(times(FULL, i -> create(PATHS.get(i), PERSISTENT)));
+    rig.server(1).kill();
+    watcher.connect(0);
+    watcher.cut();
+    writer.must(set(PATHS.getFirst(), "v"), create(PATHS.get(FULL), PERSISTENT));
+    watcher.connect(2);
+
+    Duration start = rig.now();
+    watcher.must(piece(FULL, FULL + 1), exists("/", false));
+
+    assertThat(rig.now().minus(start)).isLessThan(ofSeconds(2));
     assertThat(watcher.events()).hasSize(FULL + 1);
   }
 

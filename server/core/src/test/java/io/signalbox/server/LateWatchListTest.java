@@ -16,6 +16,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.ModelStore;
+import io.signalbox.protocol.ErrorCode;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Go and Node.js may send requests ahead of their list of watches, or no list at all. */
 class LateWatchListTest extends MovingWatcher {
@@ -171,6 +173,68 @@ class LateWatchListTest extends MovingWatcher {
     assertThat(watcher.events())
         .as("it could be a stalled Go")
         .containsExactly("DATA_CHANGED /a", "DATA_CHANGED /a");
+  }
+
+  @Test
+  @ExpectedToFail(value = "It sends what a stalled Go does", withExceptions = AssertionError.class)
+  void andGetsNoEventAgain() {
+    watcher.xids = 1_800_000_000;
+    comeBackWithASpentWatch();
+    watcher.pinging = false;
+    watcher.must(get("/a", false));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  /** Its server dies at once, and so leaves no tally. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void aReadThatFoundNoNodeLeavesNoWatchToBePresumed(boolean ofChildren, boolean hadOne) {
+    beginLike(Library.GO);
+    Op read = ofChildren ? Client.list("/a", true) : get("/a", true);
+    watcher.must(hadOne ? read : exists("/", false));
+    writer.must(Client.delete("/a"));
+    assertThat(watcher.call(read).error()).isEqualTo(ErrorCode.NO_NODE);
+    rig.server(1).kill();
+    watcher.cut();
+    watcher.frames.clear();
+    writer.must(create("/a", PERSISTENT), create("/a/x", PERSISTENT));
+
+    watcher.xids = 1_800_000_000;
+    watcher.pinging = false;
+    watcher.connect(2);
+    watcher.must(get("/a", false));
+
+    assertThat(watcher.events()).isEmpty();
+  }
+
+  @Test
+  void butAClientThatMissedItsReplyStillGetsTheEventOfItsEarlierWatch() {
+    beginLike(Library.GO);
+    watcher.must(get("/a", true));
+    watcher.stopReading();
+    writer.must(Client.delete("/a"));
+    watcher.send(get("/a", true));
+    rig.runFor(ofSeconds(60));
+    writer.must(create("/a", PERSISTENT));
+
+    moveWith(watcher.setWatches(List.of("/a"), NONE, NONE));
+
+    assertThat(watcher.events()).containsExactly("DELETED /a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 300, 1000, 3000})
+  void norDoesThatCostTheWatchOfACallBehindIt(int laterMicros) {
+    beginLike(Library.GO);
+    watcher.send(get("/x", true));
+    rig.runFor(Duration.ofNanos(1000L * laterMicros));
+    watcher.call(exists("/x", true));
+
+    writer.must(create("/x", PERSISTENT));
+    watcher.must(exists("/", false));
+
+    assertThat(watcher.events()).containsExactly("CREATED /x");
   }
 
   @Test

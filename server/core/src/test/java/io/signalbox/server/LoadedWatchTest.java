@@ -5,9 +5,14 @@ import static io.signalbox.server.Client.create;
 import static io.signalbox.server.Client.exists;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.protocol.OpCode;
+import io.signalbox.wireclient.Op;
+import java.time.Duration;
 import java.util.List;
+import org.apache.zookeeper.proto.CreateRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -64,21 +69,60 @@ class LoadedWatchTest {
     assertThat(client.events()).containsExactly("CREATED /x");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "No subscription makes it wait for the list",
-      withExceptions = AssertionError.class)
-  void aRequestAheadOfTheListFollowsItsEvent() {
+  @ParameterizedTest
+  @CsvSource({"0, false", "5000, false", "5000, true"})
+  void aRequestAheadOfTheListFollowsItsEvent(int pauseMillis, boolean breaksOnce) {
     owner.outcomes(exists("/x", true));
     new Copy(old).finish().load(rig).join();
     rig.connect(0).must(create("/x", PERSISTENT));
 
     Client client = resumed();
     client.likeGo = true;
+    if (breaksOnce) {
+      client.connect(0);
+      client.cut();
+    }
     client.connect(1);
-    client.must(exists("/x", false), client.setWatches(List.of(), List.of("/x"), List.of()));
+    Op list = client.setWatches(List.of(), List.of("/x"), List.of());
+    int read = client.send(exists("/x", false));
+    rig.runFor(Duration.ofMillis(pauseMillis));
+    client.must(list);
 
-    assertThat(client.transcript()).startsWith("CREATED /x");
+    assertThat(client.transcript())
+        .containsExactly("CREATED /x", "reply " + read, "reply " + (read + 1));
+  }
+
+  @Test
+  void withoutAListItIsAnsweredAtTheSecondPingAndWaitsOnlyOnce() {
+    owner.must(exists("/", false));
+    new Copy(old).finish().load(rig).join();
+    Client client = resumed();
+    client.likeGo = true;
+
+    for (Duration allowed : List.of(Duration.ofSeconds(7), Duration.ofMillis(100))) {
+      client.connect(1);
+      Duration start = rig.now();
+      client.must(exists("/", false));
+      assertThat(rig.now().minus(start)).isLessThan(allowed);
+      client.cut();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/a", "/b/missing"})
+  void neitherAHiddenSetNorAFirstSiblingIsAGap(String watched) {
+    var hidden = new CreateRequest("/a/hidden", new byte[0], List.of(AclTest.ANN_ALL), PERSISTENT);
+    owner.must(create("/a", PERSISTENT), new Op(OpCode.CREATE, hidden), create("/b", PERSISTENT));
+    owner.must(Client.addWatch(watched, true));
+    new Copy(old).finish().load(rig).join();
+    rig.connect(0)
+        .must(AclTest.AS_ANN, Client.set("/a/hidden", "v"), create("/b/sibling", PERSISTENT));
+
+    Client client = resumed();
+    client.connect(1);
+    client.must(client.setPersistentWatches(List.of(), List.of(watched)), exists("/", false));
+
+    assertThat(client.events()).isEmpty();
   }
 
   private Client resumed() {

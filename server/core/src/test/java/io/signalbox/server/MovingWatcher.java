@@ -9,6 +9,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.wireclient.Op;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,9 +44,10 @@ abstract class MovingWatcher {
     watcher.cut();
     assertThat(watcher.connect(2)).isTrue();
     watcher.send(list);
+    Duration listed = rig.now();
     rig.await(() -> !watcher.isConnected());
     watcher.beginToConnect(1);
-    rig.runFor(ofSeconds(9));
+    rig.runFor(listed.plusSeconds(9).minus(rig.now()));
     assertThat(watcher.wasAnswered()).isFalse();
     writer.must(exists("/lock", true));
     watcher.cut();

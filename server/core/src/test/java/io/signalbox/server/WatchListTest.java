@@ -12,12 +12,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.protocol.OpCode;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.zookeeper.proto.CheckWatchesRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -264,6 +266,23 @@ class WatchListTest extends MovingWatcher {
     watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
+  }
+
+  @Test
+  void aWatchThatJavaRemovedByACheckHoldsUpNoEvent() {
+    watcher.must(get("/a", true), get("/b", true));
+    watcher.must(
+        Client.addWatch("/c", true),
+        new Op(OpCode.CHECK_WATCHES, new CheckWatchesRequest("/c", 3)));
+    writer.must(create("/c", PERSISTENT));
+    loseTheConnection(false);
+
+    watcher.connect(2);
+    watcher.send(watcher.setWatches(List.of("/a", "/b"), NONE, NONE));
+    writer.must(set("/b", "v"));
+    rig.runFor(ofMillis(500));
+
+    assertThat(watcher.events()).containsExactly("CREATED /c", "DATA_CHANGED /b");
   }
 
   /** The two reads have one zxid, so the tally has a watch that the client never had. */

@@ -30,8 +30,8 @@ public record SessionState(
   }
 
   /** No handshake can resume it then, so it lives only until it expires. */
-  public SessionState withoutPassword() {
-    return new SessionState(live, epoch, timeoutMillis, feed, new byte[0], origin);
+  public SessionState withPasswordWithheld() {
+    return new SessionState(live, epoch, timeoutMillis, feed, Passwords.withheld(password), origin);
   }
 
   public boolean canBeResumed() {

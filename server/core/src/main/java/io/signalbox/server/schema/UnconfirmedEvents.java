@@ -36,8 +36,10 @@ public final class UnconfirmedEvents {
   private static final byte LOST = 'c';
   private static final byte SHED = 'd';
 
-  /** It begins with a zero, since older servers take an unknown mark for a loss. */
+  /** These two begin with a zero, since older servers take an unknown mark for a loss. */
   private static final byte BY_XID = 'g';
+
+  private static final byte CUT_LIST = 'h';
 
   /** A tally has room for two counts that servers of 0.3 go by. This tells them of none. */
   private static final long NO_COUNTS = 0xffffffff_00000000L;
@@ -152,6 +154,24 @@ public final class UnconfirmedEvents {
   public RangeRead<Boolean> matchesByXid(long session) {
     return new RangeRead<>(
         Range.startingWith(Keyspace.log(session).append(MARK, BY_XID)), 1, rows -> !rows.isEmpty());
+  }
+
+  /** A list of watches with this zxid has had a piece that was not its last. */
+  public void noteCutList(long session, long zxid, TransactionBuilder into) {
+    byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(zxid).array();
+    into.add(versionstamps.set(Keyspace.log(session).append(MARK, CUT_LIST), 0, value));
+  }
+
+  /** Zero if none has. */
+  public RangeRead<Long> cutList(long session) {
+    return new RangeRead<>(
+        Range.startingWith(Keyspace.log(session).append(MARK, CUT_LIST)),
+        1,
+        rows -> rows.isEmpty() ? 0 : lastLongOf(rows.getFirst().value()));
+  }
+
+  private static long lastLongOf(byte[] value) {
+    return ByteBuffer.wrap(value).getLong(value.length - Long.BYTES);
   }
 
   public RangeRead<Marks> marks(long session) {

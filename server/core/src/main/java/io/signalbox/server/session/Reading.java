@@ -2,11 +2,16 @@ package io.signalbox.server.session;
 
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Reply;
+import io.signalbox.protocol.Request;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.flow.Account;
 import io.signalbox.server.read.ReadStep;
+import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.ReadRunner;
+import io.signalbox.server.watch.Watcher;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A step that serves reads alone. */
 final class Reading extends Step implements ReadStep {
@@ -69,7 +74,40 @@ final class Reading extends Step implements ReadStep {
       if (session.connection.callCount() > 1) {
         session.noteRead(replies);
       }
-      session.endRead(this, version, replies);
+      if (session.connection.mayBeGo() && !leftUnset(replies).isEmpty()) {
+        session.context.tail().whenReached(version, () -> dropUnsetAndEnd(version, replies));
+      } else {
+        session.endRead(this, version, replies);
+      }
     }
+  }
+
+  /** The events come first, since one may spend an earlier watch on the same path. */
+  private void dropUnsetAndEnd(long version, List<Reply> replies) {
+    Watcher watcher = session.watcher();
+    if (session.connection.isOpen()
+        && !watcher.holdsUpRepliesAt(version, () -> dropUnsetAndEnd(version, replies))) {
+      session.advanceTo(version);
+      watcher.deliver(version);
+      watcher.dropUnset(leftUnset(replies), version, () -> session.endRead(this, version, replies));
+    }
+  }
+
+  /** The watches that its calls have asked for in vain, and that no call under way may yet set. */
+  private List<Watch> leftUnset(List<Reply> replies) {
+    if (replies.size() == 1 && replies.getFirst().isOk()) {
+      return List.of();
+    }
+    Map<Watch, Boolean> isSet = new LinkedHashMap<>();
+    for (int i = 0; i < replies.size(); i++) {
+      Request request = calls.get(i).request();
+      if (Watch.askedFor(request).orElse(null) instanceof Watch watch) {
+        isSet.merge(watch, Watcher.setsWatch(request, replies.get(i)), Boolean::logicalOr);
+      }
+    }
+    session
+        .callsOfSecondStep()
+        .forEach(it -> Watch.askedFor(it.request()).ifPresent(isSet::remove));
+    return isSet.entrySet().stream().filter(it -> !it.getValue()).map(Map.Entry::getKey).toList();
   }
 }

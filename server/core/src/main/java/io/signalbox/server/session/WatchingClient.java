@@ -73,11 +73,6 @@ record WatchingClient(Session session, Connection connection, Lease lease) imple
   }
 
   @Override
-  public void close() {
-    connection.close();
-  }
-
-  @Override
   public void sendOn() {
     session.context.loop().execute(connection::retire);
   }

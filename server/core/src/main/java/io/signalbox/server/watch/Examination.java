@@ -85,7 +85,7 @@ final class Examination {
     this.pageSize = new PageSize(context.settings().tuning().catchUpRows());
     this.isLong = isLong;
     this.listed = listed;
-    this.gaps = new GapSearch(context, watcher.identity.isResumed() ? sinceZxid : 0);
+    this.gaps = new GapSearch(watcher, watcher.identity.isResumed() ? sinceZxid : 0);
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.signalbox.server.watch;
 
+import io.signalbox.protocol.EventType;
+import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
@@ -27,13 +29,15 @@ final class GapSearch {
   private record Findings(int visited, List<Visit> further, boolean hasGap) {}
 
   private final StoreContext context;
+  private final WatchClient client;
   private final long sinceZxid;
   private final int pageRows;
   private final PageSize pageSize;
   private final Deque<Visit> waiting = new ArrayDeque<>(0);
 
-  GapSearch(StoreContext context, long sinceZxid) {
-    this.context = context;
+  GapSearch(Watcher watcher, long sinceZxid) {
+    this.context = watcher.context;
+    this.client = watcher.client;
     this.sinceZxid = sinceZxid;
     this.pageRows = context.settings().tuning().catchUpRows();
     this.pageSize = new PageSize(pageRows);
@@ -89,7 +93,9 @@ final class GapSearch {
       Node node = view.node(visit.path);
       hasGap |=
           isUnlogged(nearestPzxid(visit.path, view), visit)
-              || (node.exists() && isUnlogged(node.content().mzxid(), visit));
+              || (node.exists()
+                  && isUnlogged(node.content().mzxid(), visit)
+                  && mayHaveSeen(visit.path, node));
       if (visit.local.watch.kind() == Watch.Kind.RECURSIVE && node.children().count() > 0) {
         List<String> names =
             view.get(
@@ -110,7 +116,17 @@ final class GapSearch {
     while (!view.node(nearest).exists() && view.misses() == misses && !nearest.equals(Paths.ROOT)) {
       nearest = Paths.parent(nearest);
     }
-    return view.node(nearest).exists() ? view.node(nearest).pzxid() : 0;
+    Node node = view.node(nearest);
+    return node.exists() && (nearest.equals(path) || node.children().deleted() > 0)
+        ? node.pzxid()
+        : 0;
+  }
+
+  /** Whether the client may have been owed the event of a set. An earlier ACL is not known. */
+  private boolean mayHaveSeen(String path, Node node) {
+    byte[] acl = node.identity().acl();
+    return node.identity().aversion() != 0
+        || client.maySee(new Change(0, Change.INFERRED, EventType.DATA_CHANGED, path, acl));
   }
 
   private boolean isUnlogged(long zxid, Visit visit) {

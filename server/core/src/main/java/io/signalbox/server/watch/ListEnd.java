@@ -206,9 +206,14 @@ final class ListEnd {
       boolean hasMovedOn = next != null || client.pingedNanos().isPresent();
       return (hasMovedOn || (rest == Rest.NONE && !mayHaveCutShort())) && end();
     }
-    if (tallies.ruleOutSpent()) {
-      // Spent watches may have been the only evidence of an old list.
-      rest = doubted != null && !mayBeOfAnOldList(doubted) ? Rest.NONE : rest;
+    boolean hasRuledOut = tallies.ruleOutSpent();
+    // What has been read since may refute the evidence of an old list.
+    if (doubted != null
+        && (hasRuledOut || !tallies.mayHaveCutList(doubted))
+        && !mayBeOfAnOldList(doubted)) {
+      rest = Rest.NONE;
+    }
+    if (hasRuledOut) {
       return true;
     }
     boolean hasShownEnd = hasShownEnd();
@@ -244,6 +249,9 @@ final class ListEnd {
     var list = (Request.SetWatches) piece.request();
     idleTurns = noteListed(listed) ? 0 : idleTurns + 1;
     Rest bySize = restAfter(piece.sizeBytes());
+    if (mayListLate && bySize != Rest.NONE) {
+      tallies.noteCutList(list, client::wake);
+    }
     if (!mayListLate) {
       rest = bySize == Rest.NONE && couldFillAPiece() ? Rest.POSSIBLE : bySize;
     } else if (!isShortEnoughForGo(piece.sizeBytes()) || !mayBeOfAnOldList(list)) {
@@ -262,7 +270,9 @@ final class ListEnd {
    */
   private boolean mayBeOfAnOldList(Request.SetWatches piece) {
     return piece.relativeZxid() <= previousEpoch
-        && (piece.relativeZxid() < lastZxidSeen || hasRepeats || couldFillAPiece())
+        && (piece.relativeZxid() < lastZxidSeen
+            || hasRepeats
+            || (tallies.mayHaveCutList(piece) && couldFillAPiece()))
         && unnamed().findAny().isPresent();
   }
 
@@ -309,6 +319,9 @@ final class ListEnd {
     if (roomBytes >= Paths.MAX_PATH_BYTES || (mayListLate && sizeBytes > 2 * pieceBytes)) {
       return Rest.NONE;
     }
+    if (watches.awaitsUnknown()) {
+      return isShortEnoughForGo(sizeBytes) ? Rest.LIKELY : Rest.POSSIBLE;
+    }
     if (unnamed().findAny().isEmpty()) {
       return Rest.NONE;
     }
@@ -321,7 +334,7 @@ final class ListEnd {
   }
 
   private boolean answerAhead() {
-    if (awaitingAnswer.isEmpty()) {
+    if (awaitingAnswer.isEmpty() || tallies.isNotingCutList()) {
       return false;
     } else if (!tallies.mayAnswerAhead()) {
       return tallies.hasRead() && presumeHeld();

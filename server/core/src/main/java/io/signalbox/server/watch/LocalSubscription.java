@@ -62,6 +62,9 @@ final class LocalSubscription {
 
   boolean usedLately = true;
 
+  /** Java removes its last watcher of a path by a mere check, after which it lists it no more. */
+  boolean wasChecked;
+
   /** An ACL has kept an event from it since it was armed or restored. The client still holds it. */
   boolean withheld;
 
@@ -184,7 +187,7 @@ final class LocalSubscription {
   /**
    * Gives out, once, a one-shot watch's last event of each type. A client that has set it again has
    * almost surely had its event. If not, the node will show that its data or children have changed,
-   * though not that it came and went. So a herd costs the store nothing.
+   * though not that it came and went. So a busy herd costs the store little.
    */
   void takeUnsaved(Collection<Change> into) {
     if (!watch.isPersistent()) {

@@ -1,6 +1,5 @@
 package io.signalbox.server.watch;
 
-import io.signalbox.server.flow.Lane;
 import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
@@ -84,10 +83,7 @@ final class Redirection {
     }
     LongConsumer rest =
         left.isEmpty() ? done : later -> writePiece(new SessionUpdate(watcher), later, done);
-    String client = "session " + session;
-    context
-        .transactionRunner()
-        .submit(Lane.RESUBSCRIPTION, client, client, update.from(version, rest));
+    update.commitForACall(version, rest);
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.protocol.Call;
+import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.schema.Change;
@@ -43,6 +44,9 @@ final class Restoration {
   /** A piece has been examined. As in ZooKeeper, its events go ahead of its reply. */
   private boolean owesReply;
 
+  /** How many of the pieces that wait behind other calls have been examined already. */
+  private int examinedAhead;
+
   /** The version at which the list showed that it cannot be served, until that is acted on. */
   private long lostTrackAt;
 
@@ -62,7 +66,7 @@ final class Restoration {
   /**
    * The session is offered every change after the version, and must catch up with the earlier ones.
    */
-  void resume(List<Watch> subscriptions, long trimmedZxid, long version, TallyKeeper tallies) {
+  void resume(List<Watch> subscriptions, long trimmedZxid, long version) {
     this.trimmedZxid = trimmedZxid;
     watches.replayAfter(trimmedZxid);
     if (watches.hasHadPersistent()) {
@@ -70,7 +74,7 @@ final class Restoration {
     }
     catchUp(subscriptions, identity.lastZxidSeen(), version, trimmedZxid);
     if (watches.hasUnlisted()) {
-      listEnd = new ListEnd(watcher, tallies);
+      listEnd = new ListEnd(watcher, watcher.tallies);
     }
   }
 
@@ -170,7 +174,7 @@ final class Restoration {
   /**
    * The protocol has one way to tell a client that its watches cannot be trusted, which is that its
    * session has expired. To end it at once would take its locks before it knew. So its password is
-   * taken away: the session expires in its own time, and no handshake is answered until then.
+   * taken away as at an eviction, and it expires in its own time.
    */
   private void giveUpSession(long version) {
     LOG.warn(
@@ -179,7 +183,7 @@ final class Restoration {
         Long.toHexString(identity.session()));
     SessionUpdate update = new SessionUpdate(watcher);
     update.takePassword();
-    update.commit(version, _ -> client.close());
+    update.commit(version, _ -> client.dismiss());
   }
 
   /** Takes a step if one is due, given that none is under way, and tells whether it has. */
@@ -189,10 +193,31 @@ final class Restoration {
       catchUp.readOn(client.cursor(), client::isOpen, this::replay, this::notePage);
       return true;
     }
+    if (watches.awaitsUnknown() && !owesReply && holdsUpNextCall() && beginToExamineAhead()) {
+      return true;
+    }
     if (owesReply ? !answerPiece() : listEnd == null || !decideOnList(holdsUpNextCall())) {
       return false;
     }
     watcher.finishStep();
+    return true;
+  }
+
+  /** No log has what those watches missed, so their nodes must show it before a call is served. */
+  private boolean beginToExamineAhead() {
+    List<Call> waiting = client.waitingPieces(examinedAhead);
+    if (waiting.isEmpty()) {
+      return false;
+    }
+    var piece = (Request.SetWatches) waiting.getFirst().request();
+    List<Listed> listed = Listed.in(piece, watches);
+    examinedAhead++;
+    watcher.beginStep(Watcher.Step.RESTORING);
+    if (watcher.checkRoomFor(Listed.unready(listed)) == ErrorCode.OK) {
+      subscribe(piece, listed, () -> {});
+    } else {
+      watcher.giveUp();
+    }
     return true;
   }
 
@@ -204,6 +229,9 @@ final class Restoration {
    * answer waits for the client's next frame.
    */
   private boolean answerPiece() {
+    if (watcher.tallies.isNotingCutList()) {
+      return false;
+    }
     if (!watches.hasHadPersistent() || !client.awaitsSecondCall()) {
       return answerPiece(watches.knownZxid());
     }
@@ -241,7 +269,7 @@ final class Restoration {
             || call.request() instanceof Request.Proof
             || call.request() instanceof Request.Close)
         && watches.hasUnlisted()
-        && watches.hasUndeliveredThrough(client.cursor());
+        && (watches.awaitsUnknown() || watches.hasUndeliveredThrough(client.cursor()));
   }
 
   /** A ping does not end the list while a frame from before it has yet to be decoded. */
@@ -266,18 +294,19 @@ final class Restoration {
       listEnd.noteTurn(requireNonNull(client.nextCall()), listed);
     }
     watcher.beginStep(Watcher.Step.RESTORING);
-    subscribe(piece, listed);
+    examinedAhead = Math.max(0, examinedAhead - 1);
+    subscribe(piece, listed, this::noteExamined);
   }
 
-  private void subscribe(Request.SetWatches piece, List<Listed> listed) {
+  private void subscribe(Request.SetWatches piece, List<Listed> listed, Runnable examined) {
     List<Watch> unknown = watches.subscribe(Listed.unready(listed), Watcher.MAX_UPKEEP_PATH_CHARS);
     if (unknown.isEmpty()) {
       var examination =
           new Examination(watcher, this, piece, listed, catchUp.isMany(listed.size()));
       if (examination.finishUnread()) {
-        context.loop().execute(() -> watcher.endStep(client.cursor(), this::noteExamined));
+        context.loop().execute(() -> watcher.endStep(client.cursor(), examined));
       } else {
-        examine(examination);
+        examine(examination, examined);
       }
       return;
     }
@@ -285,13 +314,13 @@ final class Restoration {
         unknown,
         _ -> {
           if (client.isOpen()) {
-            subscribe(piece, listed);
+            subscribe(piece, listed, examined);
           }
         });
   }
 
   /** It is all one step, so that the piece's events are given out in order. */
-  private void examine(Examination examination) {
+  private void examine(Examination examination, Runnable examined) {
     examination.readOn(
         client::isOpen,
         version -> {
@@ -299,11 +328,10 @@ final class Restoration {
             lostTrackAt = version;
             client.wake();
           } else if (examination.isFinished()) {
-            watcher.endStep(
-                examination.wasForeseen() ? client.cursor() : version, this::noteExamined);
+            watcher.endStep(examination.wasForeseen() ? client.cursor() : version, examined);
           } else {
             client.wake();
-            examine(examination);
+            examine(examination, examined);
           }
         });
   }

@@ -34,7 +34,7 @@ final class Resubscription {
       boolean hasEvents,
       long version) {}
 
-  private record Found(SessionState state, Page page) {}
+  private record Found(SessionState state, boolean isFromBeforeALoad, Page page) {}
 
   private final Watcher watcher;
   private final Tables tables;
@@ -65,15 +65,26 @@ final class Resubscription {
         .read(
             Math.max(attachedVersion, watcher.context.tail().watermark()),
             watcher.client::isOpen,
-            view -> new Found(view.get(state), pageOf(first, view)),
+            view -> new Found(view.get(state), listsLateAcrossALoad(view), pageOf(first, view)),
             found -> {
               if (found.state.admits(watcher.identity.fence().epoch())) {
                 enrolled.run();
+                if (found.isFromBeforeALoad) {
+                  watcher.watches.awaitUnknown();
+                }
                 accept(found.page);
               } else {
                 watcher.client.dismiss();
               }
             });
+  }
+
+  /** A load brings no subscriptions. */
+  private boolean listsLateAcrossALoad(ReadView view) {
+    return lastZxidSeen > 0
+        && watcher.identity.isResumed()
+        && !watcher.identity.handshake().hasReadOnlyByte()
+        && lastZxidSeen < view.get(tables.importLock().opened());
   }
 
   private <T> void read(Function<ReadView, T> look, Consumer<T> done) {

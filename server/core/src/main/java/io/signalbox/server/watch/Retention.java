@@ -293,6 +293,11 @@ final class Retention {
     return olderBytes + Math.max(0, unfoldedBytes) + storedBytesAfter(droppedThrough);
   }
 
+  /** Of one-shot watches, as of the last round. */
+  long savedEvents() {
+    return savedEvents;
+  }
+
   boolean hasSentOn() {
     return hasSentOn;
   }

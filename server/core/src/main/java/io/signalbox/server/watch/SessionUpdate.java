@@ -1,5 +1,6 @@
 package io.signalbox.server.watch;
 
+import io.signalbox.server.flow.Lane;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.SessionState;
 import io.signalbox.server.schema.Tables;
@@ -70,20 +71,29 @@ final class SessionUpdate implements UnitOfWork {
 
   /** Takes a version that shows the connection attached, and gives one that includes this. */
   void commit(long version, LongConsumer done) {
+    commit(version, done, watcher.context.transactionRunner()::submit);
+  }
+
+  /** The same, in its client's turn and not behind the server's upkeep. */
+  void commitForACall(long version, LongConsumer done) {
+    String client = "session " + session;
+    commit(
+        version,
+        done,
+        work ->
+            watcher.context.transactionRunner().submit(Lane.RESUBSCRIPTION, client, client, work));
+  }
+
+  private void commit(long version, LongConsumer done, Consumer<UnitOfWork> runner) {
     List<Change> piece = Pieces.first(unsaved);
     SessionUpdate next = piece.size() == unsaved.size() ? this : new SessionUpdate(watcher);
     unsaved = unsaved.subList(piece.size(), unsaved.size());
     UnconfirmedEvents table = watcher.context.tables().unconfirmed();
     piece.forEach(event -> next.add(event.weightBytes(), into -> table.keep(session, event, into)));
-    LongConsumer rest = unsaved.isEmpty() ? done : later -> commit(later, done);
-    watcher.context.transactionRunner().submit(next.from(version, rest));
-  }
-
-  /** The same, for a caller that submits it, and has no events to save. */
-  UnitOfWork from(long version, LongConsumer done) {
-    minVersion = version;
-    then = done;
-    return this;
+    LongConsumer rest = unsaved.isEmpty() ? done : later -> commit(later, done, runner);
+    next.minVersion = version;
+    next.then = rest;
+    runner.accept(next);
   }
 
   @Override
@@ -111,7 +121,7 @@ final class SessionUpdate implements UnitOfWork {
     if (state.admits(watcher.identity.fence().epoch())) {
       tables.watchTables().takeTurn(session, txn.builder());
       if (takesPassword) {
-        tables.sessions().write(session, state.withoutPassword(), txn.builder());
+        tables.sessions().write(session, state.withPasswordWithheld(), txn.builder());
       }
       changes.forEach(change -> change.accept(txn.builder()));
       if (trimThrough > 0

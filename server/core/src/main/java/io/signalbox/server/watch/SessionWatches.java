@@ -68,7 +68,11 @@ final class SessionWatches implements HeldWatches {
   /** The last change that has fired a persistent watch, even if an ACL withheld it. */
   private long lastPersistentZxid;
 
+  /** Whether its client may yet list, behind a request, a watch from before a load. */
+  private boolean awaitsUnknown;
+
   private boolean mayOweUnnamed;
+  private boolean hasChecked;
   private boolean hasHadPersistent;
   private boolean hasWithheldAtList;
   private long pathChars;
@@ -128,6 +132,7 @@ final class SessionWatches implements HeldWatches {
     heldCount = 0;
     unlistedCount = 0;
     presumedCount = 0;
+    awaitsUnknown = false;
     if (hasUndelivered()) {
       giveBackQueue();
     }
@@ -175,6 +180,11 @@ final class SessionWatches implements HeldWatches {
     pathChars += watch.path().length();
     hasHadPersistent |= watch.isPersistent();
     return local;
+  }
+
+  /** Whether a whole list could lack one of them. */
+  boolean mayHaveSpent() {
+    return hasChecked || byWatch.size() > heldCount;
   }
 
   boolean hasHadPersistent() {
@@ -256,7 +266,7 @@ final class SessionWatches implements HeldWatches {
     if (reply.isOk() && request instanceof Request.CheckWatches check) {
       return check(check, zxid) ? reply : Reply.refusal(ErrorCode.NO_WATCHER);
     }
-    if ((reply.isOk() || (reply.error() == ErrorCode.NO_NODE && request instanceof Request.Exists))
+    if (Watcher.setsWatch(request, reply)
         && Watch.askedFor(request).orElse(null) instanceof Watch watch) {
       LocalSubscription local = requireNonNull(find(watch), "the watch is not subscribed to");
       arm(local, zxid);
@@ -271,6 +281,8 @@ final class SessionWatches implements HeldWatches {
     for (Watch watch : Watch.namedBy(request)) {
       if (find(watch) instanceof LocalSubscription local && !local.is(State.IDLE)) {
         found = true;
+        local.wasChecked = true;
+        hasChecked = true;
         if (request.remove()) {
           disarm(local, zxid);
           local.withheld = false;
@@ -284,6 +296,7 @@ final class SessionWatches implements HeldWatches {
   private void arm(LocalSubscription local, long zxid) {
     setState(local, State.ARMED);
     local.armedAt = zxid;
+    local.wasChecked = false;
     local.withheld = false;
   }
 
@@ -337,12 +350,21 @@ final class SessionWatches implements HeldWatches {
 
   /** Whether the client may yet list a watch whose events wait for that. */
   boolean hasUnlisted() {
-    return unlistedCount > 0;
+    return unlistedCount > 0 || awaitsUnknown;
+  }
+
+  /** Any reply or event could pass one that is owed, so all wait until the list is over. */
+  void awaitUnknown() {
+    awaitsUnknown = true;
+  }
+
+  boolean awaitsUnknown() {
+    return awaitsUnknown;
   }
 
   /** Whether it may yet list any watch of an earlier connection. */
   boolean hasDoubtful() {
-    return unlistedCount + presumedCount > 0;
+    return hasUnlisted() || presumedCount > 0;
   }
 
   /** Whether an event through the zxid may be owed to a watch that has not been listed. */
@@ -365,6 +387,7 @@ final class SessionWatches implements HeldWatches {
    * login between two pieces counts for both.
    */
   void endList() {
+    awaitsUnknown = false;
     for (LocalSubscription local : all()) {
       if (local.isUnnamed()) {
         ruleOut(local);
@@ -379,6 +402,7 @@ final class SessionWatches implements HeldWatches {
    * so a spent one gets an event too many, and no reply passes one that is owed.
    */
   void presumeHeld() {
+    awaitsUnknown = false;
     for (LocalSubscription local : all()) {
       if (local.is(State.UNLISTED)) {
         setState(local, State.PRESUMED);
@@ -487,6 +511,7 @@ final class SessionWatches implements HeldWatches {
    */
   void deliver(long throughZxid) {
     while (hasUndeliveredThrough(throughZxid)
+        && !awaitsUnknown
         && (knownThrough == null || hasUndeliveredThrough(knownThrough))) {
       Change change = changes().element();
       boolean fires = false;
@@ -555,6 +580,7 @@ final class SessionWatches implements HeldWatches {
     } else {
       if (mayBeHeld && isSent) {
         local.noteSent(change);
+        watcher.garbage.noteFired(change);
         firedCount++;
       }
       local.withheld = !isSent && (local.withheld || mayBeHeld);

@@ -1,6 +1,8 @@
 package io.signalbox.server.watch;
 
+import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.ChangeFeeds.Fence;
 import io.signalbox.server.schema.Tally;
 import io.signalbox.server.schema.TransactionBuilder;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * that crashes cannot do that, when the client falls idle.
  *
  * <p>It likewise hands on that the client bears a reply out of turn, which mostly only a session's
- * first connection can see.
+ * first connection can see, and that Go has begun a list of several pieces.
  */
 final class TallyKeeper {
   /** A client that is going to set a watch again has done so by then. */
@@ -31,8 +33,9 @@ final class TallyKeeper {
 
   private static final Duration LAST_PAUSE = Duration.ofSeconds(5);
 
-  private record Left(Optional<Tally> tally, boolean matchesByXid) {}
+  private record Left(Optional<Tally> tally, boolean matchesByXid, long cutListZxid) {}
 
+  private final Watcher watcher;
   private final StoreContext context;
   private final WatchClient client;
   private final Fence connection;
@@ -63,9 +66,14 @@ final class TallyKeeper {
   /** Whether the store says, or is being told, that the client matches replies by their xids. */
   private boolean isMarkedByXid;
 
+  /** The zxid of the last list that is known to have had several pieces. */
+  private long cutListZxid;
+
+  private boolean isNotingCutList;
   private Loop.Timer nextReading = () -> {};
 
   TallyKeeper(Watcher watcher) {
+    this.watcher = watcher;
     this.context = watcher.context;
     this.client = watcher.client;
     this.connection = watcher.identity.fence();
@@ -89,17 +97,19 @@ final class TallyKeeper {
   private void read(Duration pause, Runnable wake) {
     var row = context.tables().unconfirmed().tally(connection.session());
     var byXid = context.tables().unconfirmed().matchesByXid(connection.session());
+    var cutList = context.tables().unconfirmed().cutList(connection.session());
     context
         .readRunner()
         .forHandshakes()
         .read(
             ReadRunner.FRESH,
             () -> !isClosed,
-            view -> new Left(view.get(row), view.get(byXid)),
+            view -> new Left(view.get(row), view.get(byXid), view.get(cutList)),
             left -> {
               hasRead = true;
               isNews = true;
               isMarkedByXid |= left.matchesByXid;
+              cutListZxid = Math.max(cutListZxid, left.cutListZxid);
               Optional<Tally> found = left.tally;
               inherited =
                   found
@@ -126,6 +136,36 @@ final class TallyKeeper {
     return hasRead;
   }
 
+  /** Whether an earlier piece of that list may have been answered. Servers of 0.4 do not say. */
+  boolean mayHaveCutList(Request.SetWatches piece) {
+    return !hasRead
+        || cutListZxid >= piece.relativeZxid()
+        || context.tail().format() < Release.FORMAT_0_5;
+  }
+
+  /** Go may send a further piece, even on its next connection, once this one is answered. */
+  void noteCutList(Request.SetWatches piece, Runnable wake) {
+    long zxid = piece.relativeZxid();
+    if (zxid > cutListZxid) {
+      cutListZxid = zxid;
+      isNotingCutList = true;
+      SessionUpdate update = new SessionUpdate(watcher);
+      update.add(
+          0, into -> context.tables().unconfirmed().noteCutList(connection.session(), zxid, into));
+      update.commitForACall(
+          client.cursor(),
+          _ -> {
+            isNotingCutList = false;
+            wake.run();
+          });
+    }
+  }
+
+  /** No piece may be answered meanwhile. */
+  boolean isNotingCutList() {
+    return isNotingCutList;
+  }
+
   boolean mayAnswerAhead() {
     return isMarkedByXid || client.matchesRepliesByXid();
   }
@@ -136,7 +176,7 @@ final class TallyKeeper {
   }
 
   /** Begins a step that tells the store so, if one is due, and tells whether it has. */
-  boolean beginToMark(Watcher watcher) {
+  boolean beginToMark() {
     if (!awaitsFirstCall() || !client.matchesRepliesByXid()) {
       return false;
     }
@@ -197,7 +237,7 @@ final class TallyKeeper {
 
   /** Until its first reply, this connection knows no more than the store's tally says. */
   private boolean isOfUse() {
-    return watches.all().size() > watches.count()
+    return watches.mayHaveSpent()
         && (!watches.hasUnlisted() || watches.knownZxid() != lastZxidSeen);
   }
 
@@ -215,6 +255,8 @@ final class TallyKeeper {
       }
       if (local.is(LocalSubscription.State.IDLE) && local.goneAt > lastZxidSeen) {
         gone.add(new Tally.Gone(local.watch, local.goneAt));
+      } else if (local.wasChecked && local.isHeld()) {
+        gone.add(new Tally.Gone(local.watch, answered));
       }
       anchor = local.stored && (anchor == null || local.isHeld()) ? local.watch : anchor;
     }

@@ -45,8 +45,6 @@ public interface WatchClient {
   /** Its session has ended or moved, or may have. The client will learn which by reconnecting. */
   void dismiss();
 
-  void close();
-
   /** Makes the client reconnect, as a drain does. */
   void sendOn();
 

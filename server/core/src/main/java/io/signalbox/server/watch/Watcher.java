@@ -65,7 +65,7 @@ public final class Watcher {
   final WatchBudget.Share share;
   final SubscriptionGc garbage;
   private final AbandonedWatches abandoned;
-  private final TallyKeeper tallies;
+  final TallyKeeper tallies;
 
   /** Null unless its watches are being restored. */
   private @Nullable Restoration restoration;
@@ -130,7 +130,7 @@ public final class Watcher {
     share.noteRestored();
     LongConsumer catchUp =
         through -> {
-          restoration().resume(subscriptions, trimmedZxid, through, tallies);
+          restoration().resume(subscriptions, trimmedZxid, through);
           endStep(through);
         };
     Redirection moving = new Redirection(this, subscriptions, trimmedZxid);
@@ -193,7 +193,7 @@ public final class Watcher {
       restoration = null;
     }
     return (restoration != null && restoration.beginStep())
-        || tallies.beginToMark(this)
+        || tallies.beginToMark()
         || beginChore()
         || (restoration != null && restoration.holdsUpNextCall())
         // The log goes with the session, so the events of its ephemerals must come by the feed.
@@ -303,6 +303,29 @@ public final class Watcher {
    */
   public List<Watch> subscribe(List<Watch> asked) {
     return watches.subscribe(asked, Integer.MAX_VALUE);
+  }
+
+  /** Whether a request that asks for a watch has got it. */
+  public static boolean setsWatch(Request request, Reply reply) {
+    return reply.isOk()
+        || (reply.error() == ErrorCode.NO_NODE && request instanceof Request.Exists);
+  }
+
+  /**
+   * Drops the subscriptions that reads at the version have made in vain, and then runs the task
+   * that answers those. After a crash, they could be {@linkplain SessionWatches#presumeHeld
+   * presumed held}.
+   */
+  public void dropUnset(List<Watch> unset, long version, Runnable then) {
+    SessionUpdate update = new SessionUpdate(this);
+    if (redirection == null && client.isSurelyNewest()) {
+      garbage.dropAtOnce(unset, update);
+    }
+    if (update.isEmpty()) {
+      then.run();
+    } else {
+      update.commitForACall(version, _ -> then.run());
+    }
   }
 
   /**

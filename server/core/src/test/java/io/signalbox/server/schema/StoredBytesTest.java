@@ -285,6 +285,9 @@ class StoredBytesTest {
     List<Change> last = List.of(new Change(OLD_ZXID, 3, EventType.DELETED, "/a/b", ACL));
     var copy = LogPack.folding(last, Release.FORMAT_0_3);
     show("A copy of those", into -> tables.unconfirmed().keepFolded(SESSION, copy, into));
+    show(
+        "The mark of a list in pieces",
+        into -> tables.unconfirmed().noteCutList(SESSION, OLD_ZXID, into));
     var earlier = new Tally.Earlier(3, 4, List.of(new Tally.Gone(6, 7)));
     byte[] filter = Tally.filterOf(List.of(Watch.data("/a")), 0);
     Tally tally = new Tally(5, true, OLD_ZXID, filter, earlier);
