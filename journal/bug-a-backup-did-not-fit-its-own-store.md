@@ -1,6 +1,6 @@
 # A backup did not fit a store of the same size
 
-2027-01-09 · current
+2027-01-09 · replaced in part by [Versions of lost history were given out again](bug-lost-versions-came-again.md)
 
 **Found by** a model, testing the operator's tools.
 

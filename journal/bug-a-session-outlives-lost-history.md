@@ -1,6 +1,6 @@
 # A session outlived the history that its client had seen
 
-2027-01-09 · current
+2027-01-09 · replaced in part by [On a lone node's old disk, a client kept a session](bug-a-lone-nodes-old-disk-kept-sessions.md)
 
 **Found by** models, reading the guides' limits and testing the export.
 

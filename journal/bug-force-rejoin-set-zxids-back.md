@@ -1,6 +1,6 @@
 # `force-rejoin` set zxids and names back, and nobody noticed
 
-2027-01-09 · current
+2027-01-09 · replaced in part by [Each kind of loss had its own margin of names](bug-each-loss-had-its-own-margin.md)
 
 **Found by** a model, testing the standby and the archive of 0.4.
 

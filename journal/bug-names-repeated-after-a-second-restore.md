@@ -1,6 +1,6 @@
 # Names repeated, or zxids went back, after a restore
 
-2027-01-09 · current
+2027-01-09 · replaced in part by [Each kind of loss had its own margin of names](bug-each-loss-had-its-own-margin.md)
 
 **Found by** models, testing the operator's tools, the archive, FoundationDB and the manual.
 

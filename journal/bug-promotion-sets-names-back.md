@@ -1,6 +1,6 @@
 # A promotion gave out names and zxids that had been given before
 
-2027-01-09 · current
+2027-01-09 · replaced in part by [Each kind of loss had its own margin of names](bug-each-loss-had-its-own-margin.md)
 
 A model, testing the standby, restored a backup and then turned to the standby. The restore had given `job-0087400000`, and the promotion gave `job-0004600001`, at a lower zxid. Models that read the code found the other rows.
 
