@@ -59,9 +59,12 @@ public record TlsFiles(
       throw unusable(certificate, "it expired at " + end);
     }
     return new TlsFiles(
-        key(directory.resolve(KEY), chain.getFirst()),
-        chain,
-        certificates(directory.resolve(AUTHORITY)));
+        key(directory.resolve(KEY), chain.getFirst()), chain, readAuthorities(directory));
+  }
+
+  /** Reads those alone, even if the directory's own certificate has expired. */
+  public static List<X509Certificate> readAuthorities(Path directory) {
+    return certificates(directory.resolve(AUTHORITY));
   }
 
   /** Whether the uses that the certificate lists, if it lists any, include that of a server. */

@@ -74,6 +74,16 @@ final class Authority {
     return authority;
   }
 
+  /** Whether the first directory has an authority, and the second trusts it. */
+  static boolean isTrustedBy(Path authority, Path holder) {
+    return Files.exists(authority) && trusts(holder, TlsFiles.read(authority).chain().getFirst());
+  }
+
+  private static boolean trusts(Path holder, X509Certificate authority) {
+    return Files.exists(holder.resolve(TlsFiles.AUTHORITY))
+        && TlsFiles.readAuthorities(holder).contains(authority);
+  }
+
   /**
    * Fills the directory with a new key and its certificate.
    *
@@ -112,7 +122,10 @@ final class Authority {
     Files.createDirectories(directory);
     PrivateFiles.write(directory.resolve(TlsFiles.KEY), pem(holder));
     Files.writeString(directory.resolve(TlsFiles.CERTIFICATE), pem(issued));
-    Files.writeString(directory.resolve(TlsFiles.AUTHORITY), pem(certificate));
+    // While an authority is being replaced, the file has both.
+    if (!trusts(directory, certificate)) {
+      Files.writeString(directory.resolve(TlsFiles.AUTHORITY), pem(certificate));
+    }
   }
 
   private static GeneralName nameOf(String host) {

@@ -13,6 +13,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Collections;
@@ -113,10 +115,29 @@ public final class CertificateWatcher {
     Directory other = directories.get(use == Use.CLUSTER ? Use.SERVER : Use.CLUSTER);
     if (use != Use.HTTP
         && other != null
-        && !Collections.disjoint(files.authorities(), other.files.authorities())) {
+        && (use == Use.CLUSTER ? vouchesFor(files, other.files) : vouchesFor(other.files, files))) {
       throw new CommandFailure(
-          "cluster.tls-dir and server.tls-dir trust the same authority, so any client could pass"
-              + " for a node: give the cluster one of its own");
+          "cluster.tls-dir and server.tls-dir trust the same authority, or the cluster's has signed"
+              + " the clients', so any client could pass for a node: give the cluster one of its own");
+    }
+  }
+
+  /** A renewed certificate has the same key, and an intermediate one is signed with it. */
+  private static boolean vouchesFor(TlsFiles cluster, TlsFiles clients) {
+    return cluster.authorities().stream()
+        .map(X509Certificate::getPublicKey)
+        .anyMatch(
+            key ->
+                clients.authorities().stream()
+                    .anyMatch(it -> it.getPublicKey().equals(key) || isSignedWith(it, key)));
+  }
+
+  private static boolean isSignedWith(X509Certificate certificate, PublicKey key) {
+    try {
+      certificate.verify(key);
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
     }
   }
 

@@ -1,7 +1,9 @@
 package io.signalbox.cli.tls;
 
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.netty.TlsFiles;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -14,6 +16,9 @@ import java.util.List;
  */
 public final class Certificates {
   static final int DEFAULT_DAYS = 825;
+
+  private static final String CLUSTER = "cluster";
+  private static final String CLIENTS = "clients";
 
   private final Path directory;
   private final Duration lifetime;
@@ -43,12 +48,40 @@ public final class Certificates {
     return directory.resolve("authorities");
   }
 
+  /** Whether the nodes have an authority here, as they must for a renewal. */
+  boolean hasClusterAuthority() {
+    return Files.exists(authoritiesDirectory().resolve(CLUSTER));
+  }
+
+  /**
+   * Refuses unless every certificate that is here has its own authority beside it. Nobody would
+   * trust what another had signed, and that would show only at the next connection.
+   */
+  private void requireOwnAuthorities() throws IOException {
+    if (!Files.exists(directory)) {
+      return;
+    }
+    try (DirectoryStream<Path> issued =
+        Files.newDirectoryStream(directory, "{cluster,server,client-*}")) {
+      for (Path each : issued) {
+        Path authority =
+            authoritiesDirectory().resolve(each.equals(clusterDirectory()) ? CLUSTER : CLIENTS);
+        if (Files.exists(each.resolve(TlsFiles.AUTHORITY))
+            && !Authority.isTrustedBy(authority, each)) {
+          throw new CommandFailure(
+              "the authority of %s is not in %s. Put it back, or give another --dir to begin anew"
+                  .formatted(each, authority));
+        }
+      }
+    }
+  }
+
   public void issueForCluster() {
-    issue("cluster", clusterDirectory(), "signalbox-node", List.of("signalbox-node"));
+    issue(CLUSTER, clusterDirectory(), "signalbox-node", List.of("signalbox-node"));
   }
 
   public void issueForServers(List<String> hosts) {
-    issue("clients", serverDirectory(), "signalbox-server", hosts);
+    issue(CLIENTS, serverDirectory(), "signalbox-server", hosts);
   }
 
   /** Returns the client's directory. ACLs know the client as {@code x509:CN=name}. */
@@ -57,12 +90,13 @@ public final class Certificates {
       throw new CommandFailure("a client's name has up to 64 letters, digits and . _ @ -: " + name);
     }
     Path own = directory.resolve("client-" + name);
-    issue("clients", own, name, List.of());
+    issue(CLIENTS, own, name, List.of());
     return own;
   }
 
   private void issue(String authority, Path into, String name, List<String> hosts) {
     try {
+      requireOwnAuthorities();
       Authority.open(authoritiesDirectory().resolve(authority), "Signalbox " + authority)
           .issue(into, name, hosts, lifetime);
     } catch (IOException failure) {

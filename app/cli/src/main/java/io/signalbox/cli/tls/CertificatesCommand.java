@@ -51,6 +51,11 @@ public final class CertificatesCommand implements Runnable {
       throw new CommandFailure("--days must be at least 1");
     }
     Certificates certificates = new Certificates(directory.toAbsolutePath(), Duration.ofDays(days));
+    if (renew && !certificates.hasClusterAuthority()) {
+      throw new CommandFailure(
+          "a renewal needs the authorities that were made at first. Put them back in "
+              + certificates.authoritiesDirectory());
+    }
     if (renew || !certificates.exist()) {
       certificates.issueForCluster();
       say(

@@ -1,5 +1,6 @@
 package io.signalbox.cli.tls;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.cli.common.CommandFailure;
@@ -8,6 +9,7 @@ import io.signalbox.netty.TlsFiles;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.time.Duration;
@@ -22,31 +24,75 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** A renewal neither replaces an authority, nor lets the clients share the cluster's. */
 class AuthoritiesTest {
   @TempDir private Path directory;
 
   @Test
-  @ExpectedToFail("An authority is made whenever its folder is missing.")
   void aRenewalWithoutTheAuthoritiesIsRefused() throws Exception {
     var certificates = new Certificates(directory.resolve("tls"));
     certificates.issueForCluster();
     Files.move(certificates.authoritiesDirectory(), directory.resolve("safe"));
 
     assertThatThrownBy(certificates::issueForCluster).isInstanceOf(CommandFailure.class);
+    assertThatThrownBy(() -> certificates.issueForClient("ann"))
+        .hasMessageContaining("Put it back");
+    assertThat(certificates.authoritiesDirectory()).doesNotExist();
   }
 
   @Test
-  @ExpectedToFail("The guard compares certificates, and not keys.")
-  void theClientsMayNotTrustARenewedCertificateOfTheClustersAuthority() throws Exception {
+  void soIsOneWithThoseOfAnotherCluster() throws Exception {
+    var certificates = new Certificates(directory.resolve("tls"));
+    var others = new Certificates(directory.resolve("other"));
+    certificates.issueForServers(List.of("host"));
+    others.issueForServers(List.of("host"));
+    Files.move(certificates.authoritiesDirectory(), directory.resolve("safe"));
+    Files.move(others.authoritiesDirectory(), certificates.authoritiesDirectory());
+
+    assertThatThrownBy(() -> certificates.issueForServers(List.of("host")))
+        .hasMessageContaining("Put it back");
+  }
+
+  @Test
+  void andOneInAMistypedDirectory() {
+    var command = new CertificatesCommand();
+    new CommandLine(command).parseArgs("--renew", "--dir", directory.resolve("tsl").toString());
+
+    assertThatThrownBy(command::run).hasMessageContaining("Put them back");
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void aRenewalKeepsASecondAuthorityThatIsBeingPhasedIn() throws Exception {
+    var certificates = new Certificates(directory.resolve("tls"));
+    var next = new Certificates(directory.resolve("next"));
+    certificates.issueForCluster();
+    next.issueForCluster();
+    Files.write(
+        certificates.clusterDirectory().resolve(TlsFiles.AUTHORITY),
+        Files.readAllBytes(next.clusterDirectory().resolve(TlsFiles.AUTHORITY)),
+        StandardOpenOption.APPEND);
+
+    certificates.issueForCluster();
+
+    assertThat(TlsFiles.read(certificates.clusterDirectory()).authorities()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theClientsMayNotTrustARenewedOrAnIntermediateCertificateOfTheClustersAuthority(
+      boolean isIntermediate) throws Exception {
     KeyPair keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
     var watcher = new CertificateWatcher();
     var _ =
         watcher.<List<TlsFiles>>watch(
-            Use.CLUSTER, selfSigned(keys, 1), _ -> new ArrayList<>(), List::add);
-    Path renewed = selfSigned(keys, 2);
+            Use.CLUSTER, signed(keys, keys, 1), _ -> new ArrayList<>(), List::add);
+    KeyPair clients = isIntermediate ? KeyPairGenerator.getInstance("EC").generateKeyPair() : keys;
+    Path renewed = signed(clients, keys, 2);
 
     assertThatThrownBy(
             () ->
@@ -55,7 +101,7 @@ class AuthoritiesTest {
         .hasMessageContaining("the same authority");
   }
 
-  private Path selfSigned(KeyPair keys, int serial) throws Exception {
+  private Path signed(KeyPair keys, KeyPair signer, int serial) throws Exception {
     Path folder = Files.createDirectory(directory.resolve("serial-" + serial));
     var name = new X500Principal("CN=authority");
     Object certificate =
@@ -66,7 +112,7 @@ class AuthoritiesTest {
                 Date.from(Instant.now().plus(Duration.ofDays(serial))),
                 name,
                 keys.getPublic())
-            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()));
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer.getPrivate()));
     for (String file : List.of(TlsFiles.KEY, TlsFiles.CERTIFICATE, TlsFiles.AUTHORITY)) {
       try (var writer = new JcaPEMWriter(Files.newBufferedWriter(folder.resolve(file)))) {
         writer.writeObject(
