@@ -150,6 +150,7 @@ public final class FourLetterWords {
         .collect(Collectors.joining("", "", "\n"));
   }
 
+  /** Some readers, such as Telegraf, drop it all for one key without ZooKeeper's prefix. */
   String monitor(ServerMetrics figures) {
     List<String> lines = new ArrayList<>();
     lines.add("zk_version\t" + VERSION);
@@ -169,9 +170,9 @@ public final class FourLetterWords {
   private List<String> ensemble(ServerMetrics figures) {
     List<String> lines = new ArrayList<>();
     lines.add("zk_quorum_size\t" + figures.expectedServers());
-    lines.add("signalbox_servers_missing\t" + figures.missingServers());
+    lines.add("zk_signalbox_servers_missing\t" + figures.missingServers());
     OptionalInt out = store.nodesOut();
-    out.ifPresent(it -> lines.add("signalbox_store_nodes_out\t" + it));
+    out.ifPresent(it -> lines.add("zk_signalbox_store_nodes_out\t" + it));
     if (figures.mode().equals("leader")
         && (out.isPresent() || configuration.get().usesFoundationDb())) {
       int followers = Math.max(0, figures.status().servers() - 1 - out.orElse(0));
@@ -200,6 +201,7 @@ public final class FourLetterWords {
     }
     return lines.stream()
         .filter(line -> line.startsWith("signalbox_"))
+        .map(line -> "zk_" + line)
         .distinct()
         .sorted()
         .toList();

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What operators' tools see of a running cluster. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -61,7 +60,6 @@ class MonitoringTest {
 
   /** Telegraf drops the whole scrape at any other. */
   @Test
-  @ExpectedToFail("Signalbox's own keys begin with its name.")
   void everyKeyOfMntrHasZooKeepersPrefix() throws Exception {
     assertThat(probes.monitor(1).keySet()).allMatch(key -> key.startsWith("zk_"));
   }
@@ -200,7 +198,7 @@ class MonitoringTest {
               .containsEntry("zk_watch_count", "1")
               .containsEntry("zk_ephemerals_count", "1")
               .containsEntry("zk_znode_count", "5")
-              .containsKeys("zk_avg_latency", "signalbox_commit_attempts_count");
+              .containsKeys("zk_avg_latency", "zk_signalbox_commit_attempts_count");
           assertThat(List.of(probes.monitor(1), probes.monitor(2)))
               .map(it -> it.get("zk_server_state") + " " + it.get("zk_synced_followers"))
               .containsExactlyInAnyOrder("leader 1", "follower null");
