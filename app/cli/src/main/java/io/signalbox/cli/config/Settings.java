@@ -118,7 +118,7 @@ public final class Settings {
   public static final Setting<String> SERVER_HOST =
       new Setting<>(
           "server.host",
-          Values::text,
+          Values::host,
           "127.0.0.1",
           "The address on which a server listens. 0.0.0.0 means all of them.");
 

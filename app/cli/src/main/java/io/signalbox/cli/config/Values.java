@@ -22,6 +22,15 @@ final class Values {
 
   static String text(String text) {
     expect(!text.isEmpty(), "a value");
+    expect(!text.matches(".*\\s[a-z]+\\.[a-z-]+ ?=.*"), "each setting on a line of its own");
+    return text;
+  }
+
+  /** An IPv6 address has several colons, and a port's is the only one or follows a bracket. */
+  static String host(String text) {
+    expect(
+        text.matches("[^\\s,;]+") && !text.matches("([^:]*|.*]):[^:]*"),
+        "one host, without a port");
     return text;
   }
 
@@ -112,6 +121,7 @@ final class Values {
 
   static Address address(String text) {
     Address address = Address.parse(text);
+    expect(address.host().matches("[^\\s;]*"), "only commas between addresses");
     expect(address.port() != 0, "ports other than 0");
     return address;
   }

@@ -98,6 +98,10 @@ class ConfigurationTest {
           store.dir=/data/${HOST}           | not expanded
           store.dir=/home/$USER/data        | not expanded
           cluster.name=sb-$(hostname)       | not expanded
+          store.dir=/a server.port=1        | a line of its own
+          store.nodes=a:1 b:1               | only commas between
+          server.host=0.0.0.0:2181          | without a port
+          server.host=[::]:2181             | without a port
           store.dir==/data                  | second =
           store.dir=/gr\u00fcn              | UTF-8
           store.dir=/data\u00c2\u00a0       | invisible
