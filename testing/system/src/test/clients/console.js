@@ -111,6 +111,11 @@ async function tour(browser) {
     await page.reload();
     await see('1 of 2 servers is serving');
     assert.match(await rowOf(otherServer), /missing/);
+    await follow('Sessions');
+    await see(`Could not ask the servers at ${otherServer}`);
+    await follow('Load');
+    await see('The other clients, a second');
+    await follow('Overview');
   });
   await see('2 of 2 servers are serving');
   await whilePaused(ownPid, () => see('Not refreshing.'));

@@ -40,6 +40,7 @@ import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.NodeCounts;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.wireclient.Op;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator's questions, across three servers. */
 class InspectorTest {
@@ -124,13 +124,34 @@ class InspectorTest {
   }
 
   @Test
-  @ExpectedToFail("Only numbered children count, and kazoo's leases have no number.")
   void aHeldSemaphoreIsNotFree() {
     first.must(create("/semaphore", PERSISTENT), create("/semaphore/lease", EPHEMERAL));
 
     var lock = ask(() -> inspector.lock(STRANGER, "/semaphore"));
 
-    assertThat(lock.isCompletedExceptionally() || !lock.join().contenders().isEmpty()).isTrue();
+    assertThat(lock.exceptionNow()).hasMessageContaining("cannot be read as a lock");
+  }
+
+  @Test
+  void aServerThatHasCeasedToTickIsStillNamedAsLeftOut() {
+    second.must(create("/lock", EPHEMERAL));
+    first.must(create("/other", EPHEMERAL));
+    rig.server(1).process().pause();
+    rig.runFor(Duration.ofSeconds(8));
+
+    assertThat(
+            List.of(
+                answer(() -> inspector.lock(STRANGER, "/other")).unanswered(),
+                answer(() -> inspector.session(STRANGER, id(first))).unanswered(),
+                answer(() -> inspector.sessions(STRANGER, "")).unanswered(),
+                answer(() -> inspector.watchers(STRANGER, "/lock")).unanswered()))
+        .containsOnly(List.of("server-1:2182"));
+  }
+
+  @Test
+  void aSearchForAMistypedSubnetIsRefused() {
+    assertThat(ask(() -> inspector.sessions(STRANGER, "127.0.0.1/99")).exceptionNow())
+        .hasMessageContaining("no subnet");
   }
 
   @Test

@@ -11,15 +11,17 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
- * Decides who is asking. Every request carries its own password, by HTTP's Basic scheme, so a
- * server keeps no logins and any server can answer the next request. Any thread may call.
+ * Decides who is asking. Every request carries its own password, by HTTP's Basic scheme, so any
+ * server can answer the next request. Any thread may call.
  */
 final class Logins {
   /** So many wrong passwords from one address shut it out for the rest of the period. */
@@ -36,15 +38,25 @@ final class Logins {
   private static final List<String> PROXY_HEADERS =
       List.of("Forwarded", "X-Forwarded-For", "X-Real-IP", "Via");
 
+  private static final int MAX_TAB_LENGTH = 64;
+
   private static final String BASIC = "Basic ";
 
   /** Somebody who may ask. They have no name unless they have logged in. */
   record Viewer(Optional<String> name, Credentials ids) {}
 
+  /**
+   * A page that has logged in, which others' wrong passwords do not shut out. Its random name keeps
+   * them from guessing on until they hit its password.
+   */
+  private record Tab(String name, String offer) {}
+
   private final Supplier<PasswordCheck> users;
   private final boolean trustsLoopback;
   private final InstantSource clock;
   private final Map<InetAddress, Integer> failures = new HashMap<>();
+  private final Set<Tab> tabs = new HashSet<>();
+  private Set<Tab> earlierTabs = Set.of();
   private Instant periodEnd = Instant.MIN;
 
   Logins(Supplier<PasswordCheck> users, boolean trustsLoopback, InstantSource clock) {
@@ -56,7 +68,12 @@ final class Logins {
   /** Throws a {@link Refusal} if the request may not be answered. */
   Viewer identify(InetAddress peer, Headers headers) {
     if (headers.getFirst("Authorization") instanceof String offer) {
-      return logIn(peer, offer);
+      return logIn(
+          peer,
+          offer,
+          Optional.ofNullable(headers.getFirst("X-Console-Tab"))
+              .filter(it -> it.length() <= MAX_TAB_LENGTH)
+              .map(it -> new Tab(it, offer)));
     }
     if (trustsLoopback && isFromThisMachine(peer, headers)) {
       return new Viewer(Optional.empty(), PasswordCheck.anonymous(peer.getHostAddress()));
@@ -75,12 +92,16 @@ final class Logins {
         && PROXY_HEADERS.stream().noneMatch(headers::containsKey);
   }
 
-  private synchronized Viewer logIn(InetAddress peer, String offer) {
+  private synchronized Viewer logIn(InetAddress peer, String offer, Optional<Tab> tab) {
     if (clock.instant().isAfter(periodEnd)) {
       periodEnd = clock.instant().plus(PERIOD);
       failures.clear();
+      earlierTabs = Set.copyOf(tabs);
+      tabs.clear();
     }
-    if (failures.getOrDefault(peer, 0) >= MAX_FAILURES || failures.size() >= MAX_ADDRESSES) {
+    boolean isKnown = tab.filter(it -> tabs.contains(it) || earlierTabs.contains(it)).isPresent();
+    if (!isKnown
+        && (failures.getOrDefault(peer, 0) >= MAX_FAILURES || failures.size() >= MAX_ADDRESSES)) {
       throw new Refusal(Refusal.TOO_MANY, "too many wrong passwords: try again in a minute");
     }
     String[] pair = decode(offer).split(":", 2);
@@ -92,6 +113,7 @@ final class Logins {
       failures.merge(peer, 1, Integer::sum);
       throw new Refusal(Refusal.UNAUTHORIZED, "the user or the password is wrong");
     }
+    tab.filter(_ -> tabs.size() < MAX_ADDRESSES).ifPresent(tabs::add);
     return new Viewer(Optional.of(pair[0]), ids.get());
   }
 

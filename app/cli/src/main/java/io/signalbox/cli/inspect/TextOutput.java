@@ -106,7 +106,7 @@ public final class TextOutput {
     Table table = new Table("STATE", "AGE", "SESSION", "CLIENT", "USER", "SERVER", "NODE", "CZXID");
     for (Answers.Contender each : lock.contenders()) {
       table.add(
-          each.holds() ? "holds" : "waits",
+          (each.holds() ? "holds" : "waits") + (each.isEnding() ? ", ending" : ""),
           each.ageMillis().map(TextOutput::age).orElse(UNKNOWN),
           each.session().orElse("none: not ephemeral"),
           each.connection().map(Answers.Connection::address).orElse(UNKNOWN),

@@ -10,6 +10,7 @@ const PATIENCE_MILLIS = 12000;
 /** A page that is older than this says so. A question may wait two seconds for a dead node. */
 const STALE_MILLIS = 5000;
 const UNAUTHORIZED = 401;
+const TOO_MANY = 429;
 
 const PAGES = {
   '': { show: overviewPage },
@@ -26,6 +27,9 @@ const main = document.querySelector('main');
 const staleness = document.querySelector('#staleness');
 const account = document.querySelector('#account');
 
+/** By this a server knows a viewer who was logged in before others at their address were shut out. */
+const tab = crypto.getRandomValues(new Uint32Array(4)).join('-');
+
 /** Counts changes of page, so that an answer to an earlier page is dropped. */
 let visit = 0;
 
@@ -38,7 +42,7 @@ let scrolledEntry;
 /** The login lasts as long as the tab, and no other tab or site can use it. */
 async function ask(question, parameters = {}, login = sessionStorage.getItem('login')) {
   const response = await fetch(`api/${question}?${new URLSearchParams(parameters)}`, {
-    headers: { 'X-Requested-With': 'console', ...(login && { Authorization: login }) },
+    headers: { 'X-Requested-With': 'console', ...(login && { Authorization: login, 'X-Console-Tab': tab }) },
     signal: AbortSignal.timeout(PATIENCE_MILLIS),
   }).catch(() => {
     throw new Error('this server does not answer. Any other has the same console');
@@ -163,9 +167,10 @@ async function route() {
       if (failure.status === UNAUTHORIZED && thisVisit === visit) {
         showLogin(sessionStorage.getItem('login') !== null);
       }
-      shown = [notice('bad', sentence(failure))];
+      // A busy console has not said that the last answer is wrong, and the page shows that one's age.
+      shown = failure.status === TOO_MANY && shownAt !== undefined ? undefined : [notice('bad', sentence(failure))];
     }
-    if (thisVisit === visit) {
+    if (shown && thisVisit === visit) {
       // A part that is absent keeps its place, so that those after it stay as they are.
       update(content, shown.map((part) => part || new Comment()));
       noteShown(isFinal ? undefined : Date.now());

@@ -59,8 +59,8 @@ export const busyPath = (path, isHidden) => [isHidden && [badge('plain', 'hidden
 export const users = (connection) =>
   (connection?.ids.length ? connection.ids.map((id) => element('div', {}, code(id))) : dim('–'));
 
-export const gaps = ({ unanswered }) => unanswered.length > 0
-  && notice('warn', `Could not ask the servers at ${unanswered.join(', ')}, so their connections are left out.`);
+export const gaps = ({ unanswered, missing = [] }) => unanswered.length + missing.length > 0
+  && notice('warn', `Could not ask the servers at ${[...unanswered, ...missing].join(', ')}, so their connections are left out.`);
 
 export const rest = (all, shown) => all > shown && empty(`And ${number(all - shown)} more.`);
 

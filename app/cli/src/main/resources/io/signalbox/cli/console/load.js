@@ -12,7 +12,9 @@ const searchLink = (search) => link('sessions', { search }, code(search));
 
 /** For each way to add load up, the cells that name a row. */
 const NAMES = {
-  session: ({ name, connection }) => [sessionLink(name), connection ? code(connection.address) : '', users(connection)],
+  session: ({ name, connection }) => [
+    name || connection ? sessionLink(name) : dim('gone'), connection ? code(connection.address) : '', users(connection),
+  ],
   address: ({ name }) => [searchLink(name)],
   user: ({ name }) => [name ? searchLink(name) : dim('not logged in')],
   path: ({ name, isHidden }) => [busyPath(name, isHidden)],
@@ -31,7 +33,7 @@ export async function topPage(ask, { by = 'session', sort = 'requests' }) {
       views(Object.keys(NAMES).map((each) => [`By ${each}`, each === kind, 'top', { by: each, sort }])),
       views(MEASURES.map((each) => [capitalised(each), each === sort, 'top', { by, sort: each }]))),
     gaps(top),
-    card(`All clients, a second: ${count(top.total.writes, 'write')}, ${count(top.total.reads, 'read')} and ${size(top.total.bytes)}`,
+    card(`${gaps(top) ? 'The other' : 'All'} clients, a second: ${count(top.total.writes, 'write')}, ${count(top.total.reads, 'read')} and ${size(top.total.bytes)}`,
       top.rows.length === 0
         ? empty(`There were no ${sort} in the last second.`)
         : table([...headings, ...MEASURES.map((each) => `>${capitalised(each)}/s`)], top.rows.map(row)),

@@ -18,13 +18,15 @@ async function paging(ask, parameters, { path, stat, children, next }) {
   if (!parameters.after && next === undefined) return false;
   // This reads all the names before the page, so it is asked once for each visit.
   if (parameters.after && !places.has(parameters)) {
-    places.set(parameters, await ask('place', { path, name: children[0]?.name ?? `${parameters.after} ` }));
+    const place = await ask('place', { path, name: children[0]?.name ?? `${parameters.after} ` });
+    places.set(parameters, { ...place, total: stat.children });
   }
-  const { before = 0, previous } = places.get(parameters) ?? {};
+  const { before = 0, previous, total = stat.children } = places.get(parameters) ?? {};
+  const shown = total === stat.children ? `${number(before + 1)} to ${number(before + children.length)}` : number(children.length);
   const input = element('input', { 'aria-label': 'Go to a name', placeholder: 'Go to a name', spellcheck: 'false' });
   const form = element('form', { class: 'paging' },
     input,
-    dim(children.length === 0 ? '' : `${number(before + 1)} to ${number(before + children.length)} of ${number(stat.children)}`),
+    dim(children.length === 0 ? '' : `${shown} of ${number(stat.children)}`),
     previous !== undefined && [link('tree', { path }, 'First page'), link('tree', { path, after: previous }, '← Previous page')],
     next !== undefined && link('tree', { path, after: next }, 'Next page →'));
   input.oninput = () => input.setCustomValidity('');
@@ -83,11 +85,12 @@ export async function lockPage(ask, { path }) {
     return each.session ? sessionLink(each.session) : badge('warn', 'not ephemeral: never released');
   };
   const client = (each) => {
+    if (each.isEnding) return badge('bad', 'evicted or ended');
     if (each.connection) return code(each.connection.address);
     return each.session ? badge('warn', lock.unanswered.length ? 'unknown' : 'disconnected') : '';
   };
   const row = (each, place) => [
-    each.holds ? badge('good', 'holds') : badge('plain', `waiter ${place - holders.length + 1}`),
+    each.holds ? badge(each.isEnding ? 'warn' : 'good', 'holds') : badge('plain', `waiter ${place - holders.length + 1}`),
     session(each), client(each), users(each.connection), each.connection ? code(each.connection.server) : '',
     each.ageMillis === undefined ? '' : age(each.ageMillis), pathLink(each.path, nameOf(each.path)),
   ];
@@ -146,7 +149,8 @@ export async function sessionPage(ask, { id }) {
         card(`Watches (${number(session.watchCount)})`,
           watches.length === 0
             ? empty(connection ? none : 'They are known only while it is connected.')
-            : table(['Path', 'Kind'], watches.map(({ path, kind }) => [link('watchers', { path }, code(path)), WATCH_KINDS[kind]])))),
+            : table(['Path', 'Kind'], watches.map(({ path, kind }) => [link('watchers', { path }, code(path)), WATCH_KINDS[kind]])),
+          rest(session.watchCount, watches.length))),
       card('Client', facts([
         ['Timeout', age(session.timeoutMillis)],
         ...(connection ? [

@@ -77,6 +77,25 @@ class LoginsTest {
     assertThat(status(logins, AFAR, offering("ops:secret"))).isEqualTo(200);
   }
 
+  @Test
+  void butNotAPageThatHadLoggedInBefore() {
+    assertThat(status(logins, AFAR, fromTab("mine", "ops:secret"))).isEqualTo(200);
+    now = now.plusSeconds(61);
+    for (int guess = 0; guess < 10; guess++) {
+      assertThat(status(logins, AFAR, fromTab("other", "ops:" + guess))).isEqualTo(401);
+    }
+
+    assertThat(status(logins, AFAR, fromTab("mine", "ops:secret"))).isEqualTo(200);
+    assertThat(status(logins, AFAR, fromTab("other", "ops:secret"))).isEqualTo(429);
+    assertThat(status(logins, AFAR, fromTab("mine", "super:root"))).isEqualTo(429);
+  }
+
+  private static Headers fromTab(String tab, String userAndPassword) {
+    Headers headers = new Headers(offering(userAndPassword));
+    headers.add("X-Console-Tab", tab);
+    return headers;
+  }
+
   private static Headers offering(String userAndPassword) {
     String encoded = Base64.getEncoder().encodeToString(userAndPassword.getBytes(UTF_8));
     return Headers.of("Authorization", "Basic " + encoded);

@@ -6,6 +6,7 @@ import io.signalbox.server.inspect.LockOrder;
 import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Paths;
+import io.signalbox.server.transfer.TransferFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,12 +40,15 @@ public record PastLock(String path, List<Contender> contenders, int holders) {
       return Optional.of(new PastLock(path, describe(List.of(path), tree, archive), 1));
     }
     String lock = node.isEphemeral() ? Paths.parent(path) : path;
-    LockOrder order =
-        LockOrder.of(
-            tree.nodes().keySet().stream()
-                .filter(each -> !each.equals(lock) && Paths.parent(each).equals(lock))
-                .map(Paths::name)
-                .toList());
+    List<String> children =
+        tree.nodes().keySet().stream()
+            .filter(each -> !each.equals(lock) && Paths.parent(each).equals(lock))
+            .map(Paths::name)
+            .toList();
+    if (LockOrder.objection(lock, children).orElse(null) instanceof String objection) {
+      throw new TransferFailure(objection);
+    }
+    LockOrder order = LockOrder.of(children);
     String prefix = lock.equals(Paths.ROOT) ? lock : lock + "/";
     List<String> paths = order.names().stream().map(prefix::concat).toList();
     return Optional.of(new PastLock(lock, describe(paths, tree, archive), order.holders()));

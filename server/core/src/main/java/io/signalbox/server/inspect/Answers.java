@@ -38,6 +38,7 @@ public final class Answers {
   /**
    * One node in a lock's queue.
    *
+   * @param isEnding whether its session has been evicted or has ended, so that it is about to go
    * @param ageMillis since it asked for the lock; absent if the viewer may not read the node
    * @param session absent also if the node is not ephemeral, and so outlives its creator
    * @param connection absent also while the client is disconnected
@@ -45,6 +46,7 @@ public final class Answers {
   public record Contender(
       String path,
       boolean holds,
+      boolean isEnding,
       Optional<Long> ageMillis,
       Optional<String> czxid,
       Optional<String> session,

@@ -5,6 +5,7 @@ import io.signalbox.protocol.EventType;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
 import io.signalbox.server.auth.Credentials;
+import io.signalbox.server.auth.Subnet;
 import io.signalbox.server.report.ConnectedSession;
 import io.signalbox.server.report.Load;
 import io.signalbox.server.report.LoadQuery;
@@ -42,7 +43,7 @@ public final class Inspector {
   private static final int MAX_HOT_PATHS = 32;
 
   /** Something read from the store, and the servers as of the same version. */
-  private record Seen<T>(T value, List<Member> members) {}
+  private record Seen<T>(T value, RollCall.Listed listed) {}
 
   private record Owner(SessionState state, List<String> ephemerals) {}
 
@@ -130,9 +131,19 @@ public final class Inspector {
 
   /** See {@link SessionQuery#searching}. The empty text finds all. */
   public CompletableFuture<Answers.Sessions> sessions(Credentials viewer, String search) {
+    if (search.strip().matches("[\\p{XDigit}.:]*[.:][\\p{XDigit}.:]*/\\d*")
+        && Subnet.parse(search.strip()).isEmpty()) {
+      return CompletableFuture.failedFuture(
+          new InspectionFailure(
+              InspectionFailure.Kind.BAD_QUESTION, "that is no subnet, as 10.1.0.0/16 is"));
+    }
     return lookups
-        .read(Servers::in)
-        .thenCompose(members -> servers.askToSearch(members, search.strip()))
+        .read(RollCall.Listed::in)
+        .thenCompose(
+            listed ->
+                servers
+                    .askToSearch(listed.members(), search.strip())
+                    .thenApply(listed::withTheMissing))
         .thenCompose(replies -> look(viewer, tree -> describeFound(tree, replies)));
   }
 
@@ -175,8 +186,7 @@ public final class Inspector {
                   seen.value.first().stream()
                       .flatMap(place -> place.session().stream())
                       .collect(Collectors.toSet());
-              return servers
-                  .askForSessions(seen.members, new SessionQuery(sessions, List.of(), false))
+              return askAll(seen.listed, new SessionQuery(sessions, List.of(), false))
                   .thenApply(replies -> describeLock(seen.value, replies));
             });
   }
@@ -186,8 +196,7 @@ public final class Inspector {
         .thenCompose(
             seen -> {
               long session = Ids.parse(id);
-              return servers
-                  .askForSessions(seen.members, new SessionQuery(Set.of(session), List.of(), true))
+              return askAll(seen.listed, new SessionQuery(Set.of(session), List.of(), true))
                   .thenCompose(
                       replies ->
                           look(
@@ -203,10 +212,12 @@ public final class Inspector {
               tree.requireNotForbidden(path);
               return watchesOn(path);
             })
-        .thenCompose(
-            seen ->
-                servers.askForSessions(seen.members, new SessionQuery(Set.of(), seen.value, false)))
+        .thenCompose(seen -> askAll(seen.listed, new SessionQuery(Set.of(), seen.value, false)))
         .thenCompose(replies -> look(viewer, tree -> describeWatchers(tree, path, replies)));
+  }
+
+  private CompletableFuture<Servers.Replies> askAll(RollCall.Listed listed, SessionQuery query) {
+    return servers.askForSessions(listed.members(), query).thenApply(listed::withTheMissing);
   }
 
   private <T> CompletableFuture<T> look(Credentials viewer, Function<VisibleTree, T> look) {
@@ -215,7 +226,7 @@ public final class Inspector {
 
   private <T> CompletableFuture<Seen<T>> lookWithServers(
       Credentials viewer, Function<VisibleTree, T> look) {
-    return look(viewer, tree -> new Seen<>(look.apply(tree), Servers.in(tree.view())));
+    return look(viewer, tree -> new Seen<>(look.apply(tree), RollCall.Listed.in(tree.view())));
   }
 
   private Answers.Lock describeLock(LockQueue queue, Servers.Replies replies) {
@@ -227,6 +238,7 @@ public final class Inspector {
           new Answers.Contender(
               place.path(),
               place.holds(),
+              place.isEnding(),
               place.node().map(node -> Math.max(0, nowMillis - node.identity().ctime())),
               place.node().map(node -> Ids.text(node.identity().czxid())),
               place.session().map(Ids::text),

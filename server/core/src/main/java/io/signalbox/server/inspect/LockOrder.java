@@ -3,6 +3,7 @@ package io.signalbox.server.inspect;
 import io.signalbox.server.schema.Paths;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -13,6 +14,16 @@ import java.util.regex.Pattern;
 public record LockOrder(List<String> names, int holders) {
   /** How Curator, kazoo and ZooKeeper's own recipe name a reader's node. */
   private static final Pattern READER = Pattern.compile(".*(__READ__|__rlock__)\\d+|read-.*");
+
+  /** Why such children do not show that a lock is free, though none of them contends. */
+  public static Optional<String> objection(String path, List<String> children) {
+    return children.isEmpty() || children.stream().anyMatch(Paths::looksNumbered)
+        ? Optional.empty()
+        : Optional.of(
+            path
+                + " cannot be read as a lock, since none of its children has a sequence number."
+                + " If it is a semaphore, its leases are among them or below them");
+  }
 
   public static LockOrder of(List<String> children) {
     List<String> names =

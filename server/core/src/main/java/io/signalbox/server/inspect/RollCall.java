@@ -36,6 +36,14 @@ record RollCall(List<Member> members, Servers.Replies replies, List<String> miss
       return format < Release.FORMAT_0_4 && !roster.has(member);
     }
 
+    /** A server that has ceased to tick may only be paused, with its clients still connected. */
+    Servers.Replies withTheMissing(Servers.Replies replies) {
+      return new Servers.Replies(
+          replies.byServer(),
+          Stream.concat(replies.unanswered().stream(), roster.missingFrom(members()).stream())
+              .toList());
+    }
+
     int shortfall() {
       return rooms.shortfall(ticks);
     }
