@@ -246,7 +246,9 @@ public final class StoreNode {
       watchdog.tick(view, identity.node());
       parts.get().order().onView(view);
       parts.get().data().tick(view);
-      force.take(view.layout(), identity.node()).ifPresent(parts.get()::force);
+      if (!view.mayHaveOnlyUnorderedData()) {
+        force.take(view.layout(), identity.node()).ifPresent(parts.get()::force);
+      }
       if (view.layout().voters().contains(identity.node())) {
         Message ping = new Message.Ping(loop.nowNanos() & ~1L);
         view.layout().voters().forEach(node -> gossipMailbox.send(node, ping));

@@ -156,13 +156,19 @@ public final class StoreStatus {
   }
 
   /**
-   * What to tell the operator if no node that answers can bring some partition up to date. Force
-   * does not help then: to begin it empty would leave holes all over the tree.
+   * What to tell the operator if no node that answers can bring some partition up to date, or take
+   * it back to before a lost write. Force does not help then: to go on would leave holes all over
+   * the tree.
    */
   public Optional<String> lostPartitions() {
     List<Report> reports = view.stream().flatMap(it -> it.reports().values().stream()).toList();
     if (reports.isEmpty() || reports.stream().anyMatch(it -> it.data().equals(Report.Data.NONE))) {
       return Optional.empty();
+    } else if (view.orElseThrow().mayHaveOnlyUnorderedData()) {
+      return Optional.of(
+              "No node that answers has a usable order log, and force-rejoin cannot make one. Start a"
+                  + " node on a disk that has it, or restore a backup.")
+          .filter(_ -> reports.stream().noneMatch(it -> it.order().equals(Report.Order.NONE)));
     }
     long baseRound =
         Collections.max(reports, Comparator.comparingLong(it -> it.order().lastRound()))
@@ -173,12 +179,22 @@ public final class StoreStatus {
             .filter(
                 partition -> reports.stream().noneMatch(it -> hasCopy(it, partition, baseRound)))
             .count();
-    return lost == 0
-        ? Optional.empty()
-        : Optional.of(
-            ("No node that answers has a usable copy of %d of the %d partitions, and force-rejoin"
-                    + " cannot make one. Start a node on a disk that has them, or restore a backup.")
-                .formatted(lost, layout().partitions()));
+    if (lost > 0) {
+      return Optional.of(noCopy(lost, ""));
+    }
+    return reports.stream()
+        .map(Report::data)
+        .filter(it -> it.obstacle().equals(Report.Data.LACKS_WRITES))
+        .map(it -> view.orElseThrow().partitionsWithNoCopyBefore(it.appliedRound() + 1))
+        .filter(count -> count > 0 && health() == Health.UNAVAILABLE)
+        .findFirst()
+        .map(count -> noCopy(count, " from before the writes that are missing"));
+  }
+
+  private String noCopy(long partitions, String ofWhen) {
+    return ("No node that answers has a usable copy of %d of the %d partitions%s, and force-rejoin"
+            + " cannot make one. Start a node on a disk that has them, or restore a backup.")
+        .formatted(partitions, layout().partitions(), ofWhen);
   }
 
   /** A copy is of use only with all the order log since. */

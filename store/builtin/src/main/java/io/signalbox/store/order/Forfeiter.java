@@ -5,13 +5,19 @@ import io.signalbox.store.protocol.Forfeit;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.OrderMessage.AskForfeit;
 import io.signalbox.store.protocol.Position;
+import io.signalbox.store.protocol.Rounds;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** The leader's part in a {@link Forfeit}: first its notice, and then the forfeit or nothing. */
 final class Forfeiter {
   /** A notice holds up all checkpoints, so it is closed once nobody has asked for this long. */
   private static final int PATIENCE_VIEWS = 20;
+
+  /** So many fit in an entry. Any earlier ones are left to the next forfeit. */
+  private static final int MAX_BUNDLES = 200_000;
 
   private final OrderLog log;
   private Optional<AskForfeit> asked = Optional.empty();
@@ -46,7 +52,27 @@ final class Forfeiter {
     }
     return warranted
         .filter(this::hasNotice)
-        .map(it -> Entry.of(position, log.layout().again(), it.forfeit()));
+        .map(it -> Entry.of(position, log.layout().again(), widened(it.forfeit())));
+  }
+
+  /** Of every partition, and of every bundle from the first that is lost to the end of the log. */
+  private Forfeit widened(Forfeit lost) {
+    ArrayDeque<Long> bundles = new ArrayDeque<>();
+    for (Entry entry :
+        log.entries().between(lost.firstRound() - 1, log.last().round(), Long.MAX_VALUE)) {
+      entry
+          .bundles()
+          .forEach(it -> bundles.add(Rounds.versionstamp(entry.round(), it.firstPosition())));
+    }
+    // Those that an earlier forfeit has need no room here.
+    bundles.removeIf(
+        it ->
+            log.entries().partitionsWithout(it, Long.MAX_VALUE).stream().distinct().count()
+                == log.layout().partitions());
+    return new Forfeit(
+        lost.silent(),
+        IntStream.range(0, log.layout().partitions()).boxed().toList(),
+        bundles.stream().skip(Math.max(0, bundles.size() - MAX_BUNDLES)).toList());
   }
 
   private boolean hasNotice(AskForfeit ask) {
@@ -57,6 +83,8 @@ final class Forfeiter {
   private boolean isWarranted(Forfeit forfeit, GossipView view) {
     return !forfeit.isNotice()
         && forfeit.silent().stream().allMatch(view::isSilent)
+        && forfeit.firstRound() > log.entries().base().round()
+        && view.partitionsWithNoCopyBefore(forfeit.firstRound()) == 0
         && Collections.disjoint(
             forfeit.partitions(),
             log.entries().partitionsWithout(forfeit.bundles().getFirst(), Long.MAX_VALUE));

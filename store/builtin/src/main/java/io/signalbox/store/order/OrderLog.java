@@ -124,26 +124,32 @@ final class OrderLog {
     wal.setSecret(context.hasher().logSecret());
   }
 
-  /** Reads the log from disk. A damaged one is set aside, if there are peers to refill it. */
+  /**
+   * Reads the log from disk. A damaged one is set aside, if there are peers to refill it. What came
+   * before the damage is written again, in case they have no more.
+   */
   void recover(boolean hasPeers) {
     ArrayDeque<Appended> found = new ArrayDeque<>();
+    Optional<EntryList> salvaged = Optional.empty();
     try {
       wal.scan(
           (location, body) -> replay(location.segment(), RECORDS.decode(body), found),
           damage -> {
             throw damage;
           });
-      for (Appended appended : found) {
-        if (appended.previousRound != entries.last().round()) {
-          throw new CorruptionException("order.log.*", "it lacks round " + appended.previousRound);
-        }
-        entries.append(appended.entry);
+      joinUp(found);
+      if (!found.isEmpty()) {
+        throw new CorruptionException(
+            "order.log.*", "it lacks round " + found.getFirst().previousRound);
       }
     } catch (CorruptionException damage) {
       if (!hasPeers) {
         throw damage;
       }
       LOG.warn("Taking the order log from the leader again, since {}", damage.getMessage());
+      joinUp(found);
+      entries.truncateAfter(Math.max(commitRound, entries.base().round()));
+      salvaged = Optional.of(entries);
       wal.setAside();
       segmentEnds.clear();
       entries = new EntryList(firstLayout);
@@ -158,6 +164,27 @@ final class OrderLog {
     // A later layout may be from an upgrade that was never confirmed, and is about to be replaced.
     takeUpFormatOf(committedLayout());
     syncedRound = entries.last().round();
+    salvaged.ifPresent(this::writeAgain);
+  }
+
+  /** Takes entries for as long as each follows the last. */
+  private void joinUp(ArrayDeque<Appended> found) {
+    while (!found.isEmpty() && found.getFirst().previousRound == entries.last().round()) {
+      entries.append(found.removeFirst().entry);
+    }
+  }
+
+  private void writeAgain(EntryList committed) {
+    long baseRound = committed.base().round();
+    write(new State(term, whole));
+    if (baseRound > 0) {
+      beginAfter(committed.base(), committed.layoutAfter(baseRound));
+    }
+    for (Entry entry : committed.between(baseRound, committed.last().round(), Long.MAX_VALUE)) {
+      append(last().round(), entry);
+      commit(entry.round());
+    }
+    sync();
   }
 
   /** A log that has lost its end is kept, but cannot vouch for what it once acknowledged. */

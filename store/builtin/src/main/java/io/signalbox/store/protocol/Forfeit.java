@@ -10,6 +10,9 @@ import java.util.stream.Stream;
  * it passes them over, whether or not it has them. What a partition was between the first of them
  * and this entry counts no longer, since it may have been made without that knowledge.
  *
+ * <p>A replica asks for what it lacks. The leader widens that to every partition and every later
+ * bundle, so that no transaction is left half done, or without what it had read.
+ *
  * <p>Some copy from before must therefore outlast it, however late it commits. So a <i>notice</i>,
  * which names no bundles, comes first. While that is open, a node that has it keeps its checkpoints
  * and logs as they are. The next layout or the next term closes it. The forfeit can only be that

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * What one node has lately heard of the cluster. It is immutable, and may be out of date: it steers
@@ -169,6 +170,16 @@ public record GossipView(
     return hearsAll() && reports.values().stream().allMatch(GossipView::hasNothing);
   }
 
+  /**
+   * Whether no node has an order log, though one may have data. The store would then begin empty. A
+   * lone node gets that far only if its operator has deleted the file that says so.
+   */
+  public boolean mayHaveOnlyUnorderedData() {
+    return layout.members().size() > 1
+        && highestRound() == 0
+        && !reports.values().stream().allMatch(GossipView::hasNothing);
+  }
+
   /** What keeps the store from using a format: a line for each member that lacks it, or may. */
   public List<String> obstaclesTo(int format) {
     List<String> obstacles = new ArrayList<>();
@@ -204,6 +215,25 @@ public record GossipView(
 
   public long checkpointedByMajority(List<Integer> nodes, int partition) {
     return Layout.reachedByMajority(nodes, node -> data(node).fileRound(partition));
+  }
+
+  /** How many partitions no node could take back to just before this round. */
+  public long partitionsWithNoCopyBefore(long round) {
+    return IntStream.range(0, layout.partitions())
+        .filter(
+            it -> reports.values().stream().noneMatch(report -> hasCopyBefore(report, it, round)))
+        .count();
+  }
+
+  /** A partition that has had no checkpoint begins with the log. */
+  private static boolean hasCopyBefore(Report report, int partition, long round) {
+    Report.Data data = report.data();
+    long fileRound = data.fileRound(partition);
+    return fileRound < round
+        && fileRound >= report.order().baseRound()
+        && (fileRound > 0
+            || (data.roundOf(partition) != Report.Data.ABSENT
+                && data.loadedRounds().get(partition) == 0));
   }
 
   /** The oldest checkpoint of any replica of these partitions: zero if one is not heard. */

@@ -136,6 +136,8 @@ public record Report(
     /** That of a node which has yet to catch up since it started, and waits for nothing. */
     public static final String REPLAYING = "replaying its log";
 
+    public static final String LACKS_WRITES = "waiting for writes that no peer in reach has";
+
     public static final Data NONE =
         new Data("loading its checkpoint", 0, 0, 0, 0, 0, false, false, List.of(), List.of());
 

@@ -116,7 +116,7 @@ final class Applier {
   /** Why it is not following the log, in the operator's words, or else empty. */
   String obstacle() {
     return stuckTicks >= STUCK_TICKS
-        ? "waiting for writes that no peer in reach has"
+        ? Report.Data.LACKS_WRITES
         : hasCaughtUp ? "" : Report.Data.REPLAYING;
   }
 
@@ -475,7 +475,7 @@ final class Applier {
     List<Integer> replaceable =
         waiting.stream().filter(partition -> isReplaceable(partition, round, view)).toList();
     boolean maySkip = forced && witnesses.areAllPresent(view);
-    if (replaceable.equals(waiting) || (isNowhere && maySkip && !replaceable.isEmpty())) {
+    if (replaceable.equals(waiting)) {
       LOG.info(
           "Copying {} partitions, since their writes of round {} are gone",
           replaceable.size(),

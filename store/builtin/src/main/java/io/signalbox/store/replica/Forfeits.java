@@ -45,7 +45,9 @@ final class Forfeits {
   /** Asks the leader for one. */
   void ask(List<Integer> partitions, List<ApplyStep.Part> parts, GossipView view) {
     // What it has only in memory may not last until the forfeit commits.
-    if (partitions.stream().anyMatch(it -> localPartitions.file(it).round() < log.base().round())) {
+    if (localPartitions
+        .in(LocalPartitions.State.LOADED)
+        .anyMatch(it -> localPartitions.file(it).round() < log.base().round())) {
       leastFileRound = log.base().round();
       return;
     }

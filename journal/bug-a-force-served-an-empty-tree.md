@@ -1,0 +1,15 @@
+# One flipped bit and a force gave an empty tree
+
+2027-01-09 · current
+
+**Found by** a model, testing the core.
+
+**How it showed.** One node was lost, and the other two each had a flipped bit near the end of their order logs. After `force-rejoin` the store served, with no node in its tree. Had the logs been cut off at that byte, it would have kept all before.
+
+**Cause.** A damaged order log was set aside whole, since a peer would refill it. No peer did. The store had no checkpoint yet, so an empty log made it look new, and the force overrode the rule that a store with sections is not.
+
+**Fix.** The committed entries before the damage are written to the new log, which then counts like one that has lost its end. And no force takes effect while no node has any order log and some node has data.
+
+**Cost.** None in a sound store.
+
+**Tests.** `ForcedPrefixTest.damagedOrderLogsKeepWhatCameBeforeTheDamage` and `ifThatIsNothingNoEmptyStoreServes`.
