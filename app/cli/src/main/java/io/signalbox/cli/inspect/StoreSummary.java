@@ -1,6 +1,7 @@
 package io.signalbox.cli.inspect;
 
 import io.signalbox.store.StoreStatus;
+import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Report;
@@ -101,10 +102,16 @@ public record StoreSummary(
               .formatted(named(silent)));
     }
     boolean isWhole =
-        (health == Health.REDUNDANT || health == Health.FRAGILE)
+        (health == Health.REDUNDANT || (health == Health.FRAGILE && canSpareNoNode(status)))
             && status.allHaveCaughtUp()
             && status.allAreInReach();
     return new StoreSummary(health, isWhole, verdict, notes, nodes, tableAndRest[0]);
+  }
+
+  /** Even if every node is well. */
+  private static boolean canSpareNoNode(StoreStatus status) {
+    Layout layout = status.view().orElseThrow().layout();
+    return layout.fewestCopies() == 1 || layout.voters().size() < 3;
   }
 
   /** The members that are down, behind or out of the asker's reach. */
