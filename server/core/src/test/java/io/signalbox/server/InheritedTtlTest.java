@@ -17,17 +17,13 @@ import io.signalbox.contract.Transaction;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.schema.Tables;
-import io.signalbox.server.transfer.Inventory;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A long time to live that began before a load or an upgrade, and that only its mtime dates. */
 class InheritedTtlTest {
@@ -40,14 +36,14 @@ class InheritedTtlTest {
 
   @ParameterizedTest
   @CsvSource({"0, 0", "0, 86400", "30, 5"})
-  void aLoadedNodeHasJustTheTimeThatWasLeft(int secondsUntilJump, int secondsAhead) {
+  void aLoadedNodeHasItsWholeTimeFromTheLoad(int secondsUntilJump, int secondsAhead) {
     ahead = ofMinutes(12);
     startServer();
     load();
     rig.runFor(ofSeconds(secondsUntilJump));
     ahead = ahead.plusSeconds(secondsAhead);
 
-    checkGoesAt(ofMinutes(8));
+    checkGoesAt(TTL);
   }
 
   @Test
@@ -61,7 +57,7 @@ class InheritedTtlTest {
     rig.server(server).kill();
     startServer();
 
-    checkGoesAt(ofMinutes(8));
+    checkGoesAt(TTL);
   }
 
   @Test
@@ -73,7 +69,7 @@ class InheritedTtlTest {
     startServer();
     load(Duration.ZERO, rig.now());
 
-    checkGoesAt(TTL);
+    checkGoesAt(rig.now().plus(TTL));
   }
 
   /** Nobody could set it meanwhile, and no clock that can be trusted says how long that was. */
@@ -83,21 +79,16 @@ class InheritedTtlTest {
     startServer();
     load();
 
-    checkGoesAt(ofMinutes(8));
+    checkGoesAt(TTL);
   }
 
   @Test
-  void aBackupsDateCountsThoughItsTreeWasQuiet() {
-    Rig old = new Rig(1);
-    old.connect(0).must(withTtl("/t", TTL));
-    Copy backup = new Copy(old).finish();
-    Inventory inventory = backup.inventory();
-    inventory.noteSourceTime(old.now().plusMinutes(12).toMillis());
-    ahead = ofMinutes(12);
+  void aClockThatWasBehindAtTheSetDoesNotMakeItEarly() {
+    ahead = ofDays(1);
     startServer();
-    rig.await(backup.beginToLoad(rig, inventory).outcome::isDone);
+    load(Duration.ZERO, ofDays(1));
 
-    checkGoesAt(ofMinutes(8));
+    checkGoesAt(TTL);
   }
 
   @Test
@@ -125,7 +116,7 @@ class InheritedTtlTest {
     load(Duration.ZERO, ofMinutes(17));
     ahead = ofDays(1);
 
-    checkGoesAt(ofMinutes(5));
+    checkGoesAt(TTL.plusMinutes(2).plusSeconds(2));
   }
 
   @Test
@@ -149,23 +140,6 @@ class InheritedTtlTest {
     ahead = ofSeconds(secondsAhead);
 
     checkGoesAt(rig.now().plus(TTL));
-  }
-
-  @Test
-  void unlessThePreviousVersionNotedTheWallClocksForIt() {
-    setAndForgetItsAge();
-    long wallMillis = rig.now().toMillis();
-    byte[] origin = ByteBuffer.allocate(12).putLong(wallMillis).putInt(3).array();
-    Key key = new Key("ytime\0c".getBytes(UTF_8));
-    Tables tables = Tables.of(rig.store.versionstamps());
-    rig.commit(into -> tables.storeTime().write(0, Map.of(), into));
-    Transaction noting =
-        Transaction.blind(List.of(new Mutation.SetVersionstampedValue(key, 0, origin)));
-    rig.<Outcome>ask(done -> rig.store.connect(rig.clientLoop).commit(noting, done));
-    startServer();
-    ahead = ofDays(1);
-
-    checkGoesAt(TTL);
   }
 
   private void setAndForgetItsAge() {
@@ -202,7 +176,7 @@ class InheritedTtlTest {
     rig.server(server).kill();
     startServer();
 
-    checkGoesAt(ofMinutes(8));
+    checkGoesAt(TTL);
   }
 
   @ParameterizedTest
@@ -216,21 +190,21 @@ class InheritedTtlTest {
     rig.runFor(ofSeconds(3));
     ahead = ahead.plusHours(1);
 
-    checkGoesAt(ofMinutes(8));
+    checkGoesAt(TTL);
   }
 
   @Test
   void norDoesAFastClockOnTheFirstServerToStartAfterTheLoad() {
     startThreeAfterALoad(ofDays(1));
 
-    checkGoesAt(ofMinutes(8));
+    checkGoesAt(TTL);
   }
 
   @Test
   void norDoesASlowOne() {
     startThreeAfterALoad(ofMinutes(-10));
 
-    checkGoesAt(ofMinutes(8));
+    checkGoesAt(TTL);
   }
 
   @Test
@@ -241,7 +215,7 @@ class InheritedTtlTest {
     rig.store.setSyncTime(Duration.ofMillis(500));
     rig.store.setMaxDelay(Duration.ofMillis(300));
 
-    rig.runFor(ofMinutes(8).plusSeconds(15));
+    rig.runFor(TTL.plusSeconds(15));
 
     assertThat(rig.keys(key -> key.startsWith("n/t\\x00"))).isEmpty();
   }
@@ -278,22 +252,11 @@ class InheritedTtlTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Such a load has left no note of its end, so the child's delete stands in for it",
-      withExceptions = AssertionError.class)
   void soDoesOneThatWasLoadedInTheOldFormat() {
     rig = Rig.ofOldFormat(0);
     loadWithAChild(ofSeconds(130));
     clearTheNoteOfTheLoadsEnd();
     checkGoesAfterItsChild(Duration.ZERO);
-  }
-
-  @Test
-  void oneThatWasLoadedInTheOldFormatGoesTwoMinutesAfterThat() {
-    rig = Rig.ofOldFormat(0);
-    loadWithAChild(ofSeconds(130));
-    clearTheNoteOfTheLoadsEnd();
-    checkGoesAfterItsChild(ofSeconds(118));
   }
 
   private void clearTheNoteOfTheLoadsEnd() {
@@ -336,7 +299,7 @@ class InheritedTtlTest {
     rig.runFor(ofMinutes(3));
     ahead = ofMinutes(12);
 
-    checkGoesAt(ofMinutes(8));
+    checkGoesAt(TTL);
   }
 
   private void startServer() {

@@ -7,9 +7,7 @@ import io.signalbox.server.schema.ExpiryIndex.Age;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StoreTime;
 import io.signalbox.server.schema.StoreTime.LastSet;
-import io.signalbox.server.schema.StoreTime.Origin;
 import io.signalbox.server.schema.StoreTime.Reading;
-import io.signalbox.server.schema.StoreTime.Source;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
@@ -26,8 +24,8 @@ import java.util.TreeMap;
  * meanwhile. Whoever takes over counts from when it saw the last reading. So only time in which no
  * server ran is left out, and a moment at each change.
  *
- * <p>A loaded node is as old as its source last showed, plus the time since the load. No wall clock
- * of these servers makes any node older.
+ * <p>A loaded node is as old as its load. No wall clock, of these servers or of its source, makes
+ * any node older.
  */
 public final class LongClock {
   /** A reading must itself stay well within the sharp span. */
@@ -160,27 +158,9 @@ public final class LongClock {
         : Optional.of(INTERVAL);
   }
 
-  /**
-   * How old a loaded set was by the clocks of its source, or zero if none is known. It may miss.
-   */
-  public long millisBeforeLoad(long mtime, long opened, ReadView view) {
-    return source(opened, view).map(it -> Math.max(0, it.lastMillis() - mtime)).orElse(0L);
-  }
-
-  /**
-   * How long ago a set was by the {@link Origin} that 0.3 noted after the last load, or zero if it
-   * noted none. It may miss.
-   */
-  public long millisByOrigin(long mtime, long opened, ReadView view) {
-    Optional<Reading> reading = view.get(table.reading());
-    Optional<Origin> origin = view.get(table.origin()).filter(it -> it.versionstamp() > opened);
-    return source(opened, view).isPresent() || reading.isEmpty() || origin.isEmpty()
-        ? 0
-        : origin.get().wallMillis() + nowMillis(reading.get()) - mtime;
-  }
-
-  private Optional<Source> source(long opened, ReadView view) {
-    return view.get(table.source()).filter(it -> it.versionstamp() == opened);
+  /** Whether the set has been dated, which it is only once it has aged. It may miss. */
+  public boolean isDated(String path, long mzxid, ReadView view) {
+    return view.get(table.lastSet(path)).filter(it -> it.mzxid() == mzxid).isPresent();
   }
 
   private static Optional<Long> seenBy(

@@ -66,21 +66,21 @@ public final class NodeReaper {
     }
   }
 
-  private boolean hasAged(long versionstamp, Lifespan delay) {
+  private boolean hasAged(long versionstamp, Lifespan delay, boolean isOfLongTtl) {
     Duration wait =
         delay.equals(Lifespan.CONTAINER)
             ? context.settings().containerGrace()
             : Duration.ofMillis(Math.min(delay.ttlMillis(), Lifespan.MAX_SHORT_TTL.toMillis()));
     long ageNanos =
-        delay.hasLongTtl() ? longClock.nanosSince(versionstamp) : clock.nanosSince(versionstamp);
+        isOfLongTtl ? longClock.nanosSince(versionstamp) : clock.nanosSince(versionstamp);
     return ageNanos >= wait.toNanos();
   }
 
   /**
-   * When to come back to a TTL node's candidate, unless its time has come. The zxids of an import
-   * or a restore are another service's, and say nothing of age here. So a node that has not been
-   * set since then counts from the end of the load, before which nobody could set it. A load in the
-   * old format has left no note of its end, so there it counts from its candidate.
+   * When to come back to a TTL node's candidate, unless its time has come. The zxids and times of
+   * an import or a restore are another service's, and say nothing sure of age here. So a node that
+   * has not been set since then counts from the end of the load, before which nobody could set it.
+   * A load in the old format has left no note of its end, so there it counts from its candidate.
    */
   private Optional<Candidate> postponement(Candidate candidate, Node node, TreeTransaction txn) {
     String path = candidate.path();
@@ -93,22 +93,18 @@ public final class NodeReaper {
         candidate.dateMillis() != ReapCandidates.UNDATED && !candidate.delay().equals(lifespan);
     long loaded = opened != 0 || isForRest ? opened : candidate.versionstamp();
     long since = wasLoaded ? loaded : mzxid;
-    boolean hasAged = hasAged(since, lifespan);
+    boolean hasAged =
+        hasAged(since, lifespan, lifespan.hasLongTtl())
+            // A child's delete has replaced the candidate by which the load was dated.
+            || (wasLoaded && opened == 0 && longClock.isDated(path, mzxid, txn.view()));
     // An undated one stays so until the set can be dated.
     if (lifespan.hasLongTtl() && (hasAged || candidate.dateMillis() != ReapCandidates.UNDATED)) {
       long ttlMillis = lifespan.ttlMillis();
       long nowMillis = wallClock.millis();
       long endMillis = node.content().mtime() + ttlMillis;
-      long mtime = node.content().mtime();
-      long beforeMillis = wasLoaded ? longClock.millisBeforeLoad(mtime, opened, txn.view()) : 0;
       long setBy = since != 0 ? since : candidate.versionstamp();
       long ageMillis =
-          beforeMillis
-              + longClock.millisSinceSet(
-                  path, mzxid, setBy, ttlMillis - beforeMillis, txn.view(), txn.builder());
-      if (wasLoaded || !clock.ranBefore(mzxid)) {
-        ageMillis = Math.max(ageMillis, longClock.millisByOrigin(mtime, opened, txn.view()));
-      }
+          longClock.millisSinceSet(path, mzxid, setBy, ttlMillis, txn.view(), txn.builder());
       if (nowMillis < endMillis) {
         // The path's own moment of the hour: all its candidates meet there, and no others.
         long periodMillis = MAX_POSTPONEMENT.toMillis();
@@ -156,7 +152,9 @@ public final class NodeReaper {
     private void visit(List<Candidate> page) {
       last = page.size() < PAGE_CANDIDATES ? null : page.getLast();
       for (Candidate candidate : page) {
-        if (hasAged(candidate.versionstamp(), candidate.delay())) {
+        boolean isOfLongTtl =
+            candidate.delay().hasLongTtl() || candidate.dateMillis() != ReapCandidates.UNDATED;
+        if (hasAged(candidate.versionstamp(), candidate.delay(), isOfLongTtl)) {
           visits++;
           context.transactionRunner().submitShared(new Visit(this, candidate));
         }
