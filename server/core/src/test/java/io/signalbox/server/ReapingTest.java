@@ -127,6 +127,25 @@ class ReapingTest {
     assertThat(client.call(Client.list("/", false)).children()).containsExactly("zookeeper");
   }
 
+  @Test
+  void aChainDoesNotCutShortTheGraceOfALeaseThatGoesWithIt() {
+    for (int i = 0; i < 200; i++) {
+      String path = "/c" + i;
+      client.must(
+          container(path), container(path + "/inner"), create(path + "/inner/a", PERSISTENT));
+    }
+    client.must(
+        Client.times(
+            200,
+            i ->
+                Client.multi(
+                    delete("/c" + i + "/inner/a"), withTtl("/c" + i + "/" + i, ofSeconds(3)))));
+
+    rig.runFor(ofMillis(5500));
+
+    assertThat(client.call(Client.list("/", false)).children().size()).isEqualTo(201);
+  }
+
   private void checkItsGraceBeginsNow(String container) {
     rig.runFor(ofMillis(2900));
     assertThat(isThere(container)).isTrue();

@@ -43,13 +43,17 @@ public record Reap(String path) {
     Node parent = txn.stored(Paths.parent(path));
     if (parent.exists() && parent.identity().lifespan().isLimited()) {
       // A chain of containers has had its grace once, and does not get it again at each level. But
-      // one that another child has begun is not cut short.
+      // one that another child has begun, or may be beginning at this moment, is not cut short.
       Candidate atOnce = Candidate.drafted(Paths.parent(path), Lifespan.UNLIMITED);
       ReapCandidates candidates = txn.tables().candidates();
       boolean isDue =
           hasHadGrace
+              && parent.children().count() == 1
               && txn.view().get(candidates.inPlaceOf(atOnce)).stream()
                   .noneMatch(waiting -> waiting.delay().equals(Lifespan.CONTAINER));
+      if (isDue) {
+        candidates.dependOn(atOnce, txn.builder());
+      }
       // The delete's own candidate would go with one that this transaction has already dropped.
       candidates.add(
           isDue ? atOnce : Candidate.drafted(atOnce.path(), Lifespan.CONTAINER), txn.builder());
