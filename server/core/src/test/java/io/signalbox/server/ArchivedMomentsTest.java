@@ -59,6 +59,36 @@ class ArchivedMomentsTest {
   }
 
   @Test
+  void norDoesOneThatItSharesWithAServer() throws IOException {
+    Client neighbour =
+        rig.connect(rig.startServer(ServerSettings.DEFAULTS, () -> archiving.clockAhead));
+    archiving.clockAhead = Duration.ofDays(8);
+    neighbour.must(create("/during", PERSISTENT));
+    for (int i = 0; i < 15; i++) {
+      assertThat(archiving.step()).isTrue();
+    }
+    archiving.clockAhead = Duration.ZERO;
+    When between = archiving.catchUp();
+    client.must(create("/after", PERSISTENT));
+
+    assertThat(at(archiving.catchUp())).containsKey(new ItemId.Path("/after"));
+    assertThat(at(between)).containsKey(new ItemId.Path("/during")).hasSize(5);
+  }
+
+  @Test
+  void theLastTickOfADeadServerDoesNotMakeAChangeOlder() throws IOException {
+    rig.server(0).kill();
+    rig.runFor(ofSeconds(60));
+    When between = archiving.catchUp();
+
+    rig.connect(rig.startServer(ServerSettings.DEFAULTS, Duration.ZERO))
+        .must(create("/after", PERSISTENT));
+
+    assertThat(at(archiving.catchUp())).containsKey(new ItemId.Path("/after"));
+    assertThat(at(between)).hasSize(4);
+  }
+
+  @Test
   void aNodeHasTheTimesThatClientsSaw() throws IOException {
     Client behind = rig.connect(rig.startServer(ServerSettings.DEFAULTS, Duration.ofHours(-1)));
     behind.must(create("/a", PERSISTENT), set("/a", "new"));

@@ -4,12 +4,14 @@ import io.signalbox.server.schema.ExpiryIndex.LastTick;
 import io.signalbox.server.schema.NodeChange;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
  * Gives an archive's changes times that never go back, so that a time names one zxid. A time that
  * is too high would move every later change with it. So it keeps none that either the archiver's
- * clock or every server's has yet to reach (journal/bug-a-wrong-clock-ruined-the-archive.md).
+ * clock or half of the servers' have yet to reach
+ * (journal/bug-a-wrong-clock-ruined-the-archive.md).
  */
 final class ArchiveClock {
   /** Clocks that are no further apart agree. */
@@ -29,6 +31,10 @@ final class ArchiveClock {
   private long askedMillis;
   private long latestMillis;
   private long lastTick;
+
+  /** The ticks through this are from before a time in which no server ran. */
+  private long staleThrough;
+
   private int quietLooks;
   private boolean hasWarned;
 
@@ -42,7 +48,10 @@ final class ArchiveClock {
 
   /** Takes the servers' clocks from a look that lay between two times of the archiver's. */
   void note(long asked, long answered, List<LastTick> ticks) {
-    long servers = ticks.stream().flatMapToLong(it -> it.wallMillis().stream()).max().orElse(asked);
+    long servers =
+        reachedByMost(ticks.stream().filter(this::counts).toList())
+            .or(() -> reachedByMost(ticks))
+            .orElse(asked);
     boolean agrees = Math.abs(asked - servers) <= MAX_SKEW.toMillis();
     long tick = ticks.stream().mapToLong(LastTick::versionstamp).max().orElse(0);
     if (!agrees && !hasWarned && lastTick != 0 && tick != lastTick) {
@@ -52,10 +61,22 @@ final class ArchiveClock {
               .formatted(Math.abs(asked - servers) / 1000));
     }
     quietLooks = tick == lastTick ? Math.min(QUIET_LOOKS, quietLooks + 1) : 0;
+    staleThrough = quietLooks == QUIET_LOOKS ? tick : staleThrough;
     lastTick = tick;
     askedMillis = asked;
     agreedMillis = agrees ? asked : Math.min(asked, servers);
     latestMillis = agrees ? answered : Math.min(answered, servers);
+  }
+
+  /** A clock that is behind what two others have shown is wrong. */
+  private boolean counts(LastTick tick) {
+    return tick.versionstamp() > staleThrough
+        && tick.wallMillis().orElse(0) >= floorMillis - MAX_SKEW.toMillis();
+  }
+
+  private static Optional<Long> reachedByMost(List<LastTick> ticks) {
+    long[] times = ticks.stream().flatMapToLong(it -> it.wallMillis().stream()).sorted().toArray();
+    return times.length == 0 ? Optional.empty() : Optional.of(times[(times.length - 1) / 2]);
   }
 
   long agreedMillis() {
