@@ -19,6 +19,7 @@ import io.signalbox.contract.Tail;
 import io.signalbox.contract.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -136,6 +137,20 @@ public interface TailContract extends Fixture {
       assertThat(tail.view(log).entries()).isEmpty();
       assertThat(tail.view(log).markers()).isEmpty();
     }
+  }
+
+  @Test
+  default void noMarkerIsMissedAmongVeryMany() {
+    Subscriber early = follow(0).await(0);
+    Mutation[] many = new Mutation[1500];
+    Arrays.setAll(many, i -> set("own:m" + (1000 + i), "v".repeat(300)));
+    long version = bob().write(many).version();
+    List<Subscriber> tails = List.of(early, follow(0));
+    tails.forEach(tail -> assertThat(tail.reach(version).view(0).markers().size()).isEqualTo(1500));
+
+    long later = bob().write(new Mutation.ClearRange(range("own:m1", "own:m2"))).version();
+
+    tails.forEach(tail -> assertThat(tail.reach(later).view(0).markers().size()).isEqualTo(500));
   }
 
   @Test

@@ -54,13 +54,10 @@ final class LogFollower {
     }
     SortedMap<Key, byte[]> added = rows.headMap(entries.end());
     ByteWriter entryRows = new ByteWriter(bytes);
-    boolean hasMore = write(added, Partition.MAX_SCAN_ROWS, entryRows);
+    boolean hasMore = write(added, Partition.MAX_SCAN_ROWS, Partition.MAX_SCAN_BYTES, entryRows);
     added.clear();
     ByteWriter markerRows = new ByteWriter(64);
-    write(rows, TailCursor.MAX_MARKERS, markerRows);
-    while (rows.size() > TailCursor.MAX_MARKERS) {
-      rows.pollLastEntry();
-    }
+    write(rows, Integer.MAX_VALUE, Integer.MAX_VALUE, markerRows);
     Message.TailState state = hasMore ? Message.TailState.MORE : Message.TailState.CURRENT;
     return new TailCursor.Found(state, entryRows.finish(), markerRows.finish());
   }
@@ -107,12 +104,12 @@ final class LogFollower {
   }
 
   /** Writes the first rows as a scan would, and tells whether there are more. */
-  private static boolean write(Map<Key, byte[]> rows, int limit, ByteWriter out) {
+  static boolean write(Map<Key, byte[]> rows, int limit, int maxBytes, ByteWriter out) {
     int start = out.reserveInt();
     int count = 0;
     boolean hasMore = false;
     for (Map.Entry<Key, byte[]> row : rows.entrySet()) {
-      hasMore = count == limit || out.size() >= Partition.MAX_SCAN_BYTES;
+      hasMore = count == limit || out.size() >= maxBytes;
       if (hasMore) {
         break;
       }

@@ -12,14 +12,13 @@ import io.signalbox.store.protocol.LookupFormat;
 import io.signalbox.store.protocol.Message;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Where a subscriber begins in one log of a {@link Tail}. Its shard reads once what the log has
  * from there, and a {@link LogFollower} then goes on. Immutable.
  */
 final class TailCursor {
-  /** Markers are meant to be few. */
-  static final int MAX_MARKERS = 1000;
 
   final int partition;
   final Key group;
@@ -57,9 +56,23 @@ final class TailCursor {
         current
             .get()
             .scan(Lookup.of(new Query.Scan(entries, Integer.MAX_VALUE), hasher), round, entryRows);
-    ByteWriter markerRows = new ByteWriter(64);
-    current.get().scan(Lookup.of(new Query.Scan(markers, MAX_MARKERS), hasher), round, markerRows);
     Message.TailState state = hasMore ? Message.TailState.MORE : Message.TailState.CURRENT;
-    return new Found(state, entryRows.finish(), markerRows.finish());
+    return new Found(state, entryRows.finish(), readMarkers(current.get(), round));
+  }
+
+  private ByteBuffer readMarkers(Partition current, long round) {
+    TreeMap<Key, byte[]> rows = new TreeMap<>();
+    for (boolean hasMore = true; hasMore; ) {
+      Range rest = rows.isEmpty() ? markers : markers.after(group.append(rows.lastKey().bytes()));
+      ByteWriter page = new ByteWriter(64);
+      hasMore =
+          current.scan(Lookup.of(new Query.Scan(rest, Integer.MAX_VALUE), hasher), round, page);
+      LookupFormat.rows(page.finish(), new byte[0])
+          .rows()
+          .forEach(row -> rows.put(row.key(), row.value()));
+    }
+    ByteWriter all = new ByteWriter(64);
+    LogFollower.write(rows, Integer.MAX_VALUE, Integer.MAX_VALUE, all);
+    return all.finish();
   }
 }
