@@ -29,6 +29,7 @@ import org.apache.zookeeper.StatsTrack;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.cli.SetQuotaCommand;
+import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -95,6 +96,12 @@ class TenantsTest {
   @Order(1)
   void aFlooderIsFoundThrottledAndBanned() throws Exception {
     List<Process> flooders = List.of(kazoo("flood", 1), kazoo("flood", 2));
+    // Each floods only once it has made its 64 nodes, and one may start long after the other.
+    Eventually.holds(
+        () ->
+            assertThat(curators.getFirst().checkExists().forPath("/apps/flood"))
+                .isNotNull()
+                .returns(128, Stat::getNumChildren));
     Eventually.holds(
         () ->
             assertThat(first(json("top", "--by", "user", "--count", 1), "rows", "name"))
