@@ -171,7 +171,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
                 () -> {
                   if (awaited.remove(each) && awaited.isEmpty()) {
                     tooLate.cancel();
-                    done.accept(true);
+                    done.accept(!alarm.hasUnreadableKeys());
                   }
                 };
             each.registry().loop().execute(() -> each.probe(MAX_PROBE, () -> loop.execute(passed)));

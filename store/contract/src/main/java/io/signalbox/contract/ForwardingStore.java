@@ -76,4 +76,9 @@ public abstract class ForwardingStore implements Store {
   public VersionstampFormat versionstamps() {
     return store.versionstamps();
   }
+
+  @Override
+  public boolean hasUnreadableKeys() {
+    return store.hasUnreadableKeys();
+  }
 }

@@ -116,6 +116,11 @@ public interface Store {
   /** How this store writes versionstamps into keys and values. */
   VersionstampFormat versionstamps();
 
+  /** Whether some keys are known to be out of reach, in a store that can commit without them. */
+  default boolean hasUnreadableKeys() {
+    return false;
+  }
+
   /** A commit that has been asked for, which a later one can follow. It has nothing to show. */
   interface Pending {}
 

@@ -45,11 +45,15 @@ final class Commit {
     this.done = done;
   }
 
-  void run() {
+  void run(Brake brake) {
     if (context.status().room().refusalOf(transaction).orElse(null) instanceof Outcome refusal) {
       context.afterPause(() -> done.accept(refusal));
       return;
     }
+    brake.admit(transaction, this::findVersion, () -> done.accept(Outcome.Aborted.REFUSED));
+  }
+
+  private void findVersion() {
     if (!transaction.isBlind()) {
       send(transaction.readVersion());
       return;
@@ -62,10 +66,8 @@ final class Commit {
 
   private void send(long readVersion) {
     com.apple.foundationdb.Transaction sent = context.beginAt(readVersion);
-    if (!context.status().areBatchesBounded(context.mapping().versionOf(readVersion))) {
-      // That makes the cluster slower, but a place too late in a batch could not be taken back.
-      sent.options().getOptionConsumer().setOption(FIRST_IN_BATCH, null);
-    }
+    // A place too late in a batch has no zxid, and no client can see how large batches may get.
+    sent.options().getOptionConsumer().setOption(FIRST_IN_BATCH, null);
     // It was checked with the reads that this rests on, or else with its fresh version.
     sent.addReadConflictKey(prefix.header());
     for (Key key : transaction.readKeys()) {

@@ -42,6 +42,11 @@ final class Read {
               new ReadResult.Found(version, pages.stream().map(CompletableFuture::join).toList()));
         },
         error -> {
+          for (int i = 0; i < pages.size() && error.getCode() == Errors.TIMED_OUT; i++) {
+            if (pages.get(i).isCompletedExceptionally()) {
+              context.status().deadShards().report(queries.get(i));
+            }
+          }
           transaction.close();
           if (error.getCode() == Errors.TOO_OLD) {
             done.accept(ReadResult.Failed.TOO_OLD);

@@ -46,6 +46,10 @@ public final class StoreAlarm {
     return wasRaisedLately;
   }
 
+  public boolean hasUnreadableKeys() {
+    return context.store().hasUnreadableKeys();
+  }
+
   private void probe() {
     context
         .store()

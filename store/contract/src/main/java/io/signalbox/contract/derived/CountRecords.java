@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * Implements counts on a store that can only add. Each count becomes an add and a <i>count
  * record</i>: a versionstamped row that says which key was counted and by how much. After the
  * commit, one more read sums the records between the read version and the transaction's own. That
- * is settled history, so anybody can take the same sum at any later version, until writers trim the
- * rows.
+ * is settled history, so anybody can take the same sum at any later version, until writers or the
+ * {@link CountSweep} trim the rows.
  *
  * <pre>
  * reserved "t" stripe 0 versionstamp ordinal   delta, key: a count record
@@ -49,8 +49,7 @@ final class CountRecords {
   private static final int TRIM_BITS = 5;
 
   /** A sum needs the count records since its read version. The second lifetime is a margin. */
-  private static final Duration KEEP =
-      Limits.COUNT_LIFETIME.plus(Limits.VERSION_LIFETIME.multipliedBy(2));
+  static final Duration KEEP = Limits.COUNT_LIFETIME.plus(Limits.VERSION_LIFETIME.multipliedBy(2));
 
   private static final Duration OBSERVATION_INTERVAL = Duration.ofSeconds(1);
   private static final int PAGE_ROWS = 10_000;
@@ -60,6 +59,10 @@ final class CountRecords {
 
   /** Never written. Reading it makes the store check the age of the read version. */
   private static final Key AGE_CHECK = Key.RESERVED.append((byte) 'a');
+
+  static final Range ALL_STRIPES = Range.startingWith(Key.RESERVED.append((byte) 't'));
+
+  static final int STRIPE_BYTES = stripeOf(Key.RESERVED).length();
 
   /** A version, and a time by which everything in it had been committed. */
   private record Observation(long nanos, long version) {}
@@ -159,9 +162,13 @@ final class CountRecords {
     into.add(new Mutation.Add(count.key(), count.delta()));
     into.add(new Mutation.SetVersionstampedKey(stripe, 0, ordinal, countRecord));
     if ((++countsMade * SPREAD) >>> (Long.SIZE - TRIM_BITS) == 0 && trimmableThrough > 0) {
-      into.add(new Mutation.ClearRange(new Range(stripe, at(stripe, trimmableThrough + 1))));
-      into.add(new Mutation.Set(at(stripe, trimmableThrough), new byte[0]));
+      trim(stripe, trimmableThrough, into);
     }
+  }
+
+  void trim(Key stripe, long through, List<Mutation> into) {
+    into.add(new Mutation.ClearRange(new Range(stripe, at(stripe, through + 1))));
+    into.add(new Mutation.Set(at(stripe, through), new byte[0]));
   }
 
   /** Versionstamps say nothing of time, so this remembers when it saw some of them. */
@@ -198,7 +205,7 @@ final class CountRecords {
         });
   }
 
-  private Key at(Key stripe, long versionstamp) {
+  Key at(Key stripe, long versionstamp) {
     return stripe.append(store.versionstamps().encode(versionstamp));
   }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.ZooKeeper;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +66,30 @@ class FoundationDbPartialOutageTest {
         for (LockHolder holder : holders) {
           holder.die();
         }
+      }
+    }
+  }
+
+  @Test
+  void aServerIsNotReadyUntilANodeThatItWasAskedForCanBeRead() throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        var store = new PlacedShards(directory.resolve("store"), ports.first())) {
+      store.place(List.of(List.of(new Shard("n/far", "n/fas"))));
+      String option = "--foundationdb=" + store.cluster().clusterFile();
+      try (var cluster = LocalCluster.up(directory.resolve("servers"), 0, 1, option);
+          ZooKeeper client = Clients.connect(cluster.connectString())) {
+        Probes probes = new Probes(cluster);
+        store.killHolders();
+
+        client.exists("/far", false, (_, _, _, _) -> {}, null);
+
+        Eventually.holds(
+            () ->
+                assertThat(probes.get("server-1", "/ready").body())
+                    .contains("a part of the store is out"));
+        store.startHolders();
+        Eventually.holds(
+            () -> assertThat(probes.get("server-1", "/ready").statusCode()).isEqualTo(200));
       }
     }
   }

@@ -15,12 +15,14 @@ import io.signalbox.contract.Transaction;
 import io.signalbox.foundationdb.FoundationDbException;
 import io.signalbox.localfdb.LocalFoundationDb;
 import io.signalbox.storechecker.Client;
+import io.signalbox.system.Eventually;
 import io.signalbox.system.NeedsFoundationDb;
 import io.signalbox.system.PortBlock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -89,24 +91,41 @@ class FoundationDbTrapsTest {
         .hasMessageContaining("foundationdb.prefix");
   }
 
+  /** No client can see a knob that is set in the environment, so none may rely on the defaults. */
   @Test
-  void withDefaultSizesTheFullestBatchFitsInAZxid() {
+  void everyCommitIsTheFirstOfItsBatchThoughNoKnobIsSeenToBeRaised() {
     up(SLOW_BATCHES);
     try (var store = new HostedFoundationDb(cluster, "p")) {
-      List<Long> places =
-          flood(store.connect()).stream()
-              .map(
-                  outcome -> (((Outcome.Committed) outcome.join()).firstVersionstamp() >> 5) & 0xff)
-              .toList();
-
-      long fullest = places.stream().max(Long::compare).orElseThrow() + 1;
-      System.out.println("The fullest batch had " + fullest + " transactions");
-      assertThat(fullest).as("the batches were full").isGreaterThan(100);
+      assertThat(flood(store.connect()).stream().map(CompletableFuture::join))
+          .filteredOn(Outcome.Committed.class::isInstance)
+          .hasSizeGreaterThan(256)
+          .map(outcome -> (((Outcome.Committed) outcome).firstVersionstamp() >> 5) & 0xff)
+          .containsOnly(0L);
     }
   }
 
   @Test
-  void knobsThatAllowLargerBatchesAreRefusedAtTheStartAndDoNoHarmLater() {
+  void aClusterThatIsBehindHoldsALargeWriteBackBeforeAnEssentialOne() throws Exception {
+    up(
+        "--knob_target_bytes_per_storage_server_batch=1",
+        "--knob_spring_bytes_storage_server_batch=1");
+    try (var store = new HostedFoundationDb(cluster, "p")) {
+      Client client = store.connect();
+      List<Mutation> sets = Collections.nCopies(3, new Mutation.Set(key("big"), new byte[50_000]));
+
+      Eventually.holds(
+          () -> {
+            var large =
+                new Transaction(freshVersion(client), List.of(key("r")), List.of(), sets, 1);
+            assertThat(commit(client, large.asEssential()).join())
+                .isInstanceOf(Outcome.Committed.class);
+            assertThat(commit(client, large).join()).isEqualTo(Outcome.Aborted.REFUSED);
+          });
+    }
+  }
+
+  @Test
+  void knobsThatAllowLargerBatchesDoNoHarm() {
     up();
     try (var store = new HostedFoundationDb(cluster, "p")) {
       cluster.kill(NODE);
@@ -114,9 +133,7 @@ class FoundationDbTrapsTest {
           NODE,
           Stream.concat(Stream.of(SLOW_BATCHES), Stream.of(BIG_BATCHES, BIG_FROM_THE_START))
               .toArray(String[]::new));
-      assertThatThrownBy(() -> new HostedFoundationDb(cluster, "p"))
-          .isInstanceOf(FoundationDbException.class)
-          .hasMessageContaining("--knob_commit_transaction_batch_count_max=256");
+      new HostedFoundationDb(cluster, "p").close();
 
       Client client = store.connect();
       freshVersion(client);
