@@ -10,4 +10,4 @@ The runbook now limits the writer, and gives the shell its flags. A command that
 **Back to 0.3.** `upgrade` said that nodes could still be rolled back, and the first that was ran out of heap. 0.3 keeps its data there, and by default holds under half of what later versions do.
 `upgrade` now names the heap that the way back needs. Holding growth to what 0.3 could load was not chosen: this version cannot know the heap that 0.3 had, and a wrong guess would make a working store full by its upgrade.
 
-**Tests.** None in the project. Both were checked on real processes, with the tester's scripts.
+**Tests.** `VersionsTest`. The runbook's steps have none, and were followed on real processes by the tester's script.
