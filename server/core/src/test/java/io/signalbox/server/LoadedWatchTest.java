@@ -6,9 +6,13 @@ import static io.signalbox.server.Client.exists;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.protocol.OpCode;
+import io.signalbox.server.transfer.Inventory;
+import io.signalbox.server.transfer.Listeners;
 import io.signalbox.wireclient.Op;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import org.apache.zookeeper.proto.CreateRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +127,66 @@ class LoadedWatchTest {
     client.must(client.setPersistentWatches(List.of(), List.of(watched)), exists("/", false));
 
     assertThat(client.events()).isEmpty();
+  }
+
+  /** After 200 s the first event is folded. With nine others they are in the shared feed. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "9, 1", "0, 200", "9, 200"})
+  void aPlannedMoveCostsAListenerNeitherAnEventNorItsSession(int others, int seconds) {
+    for (int i = 0; i < others; i++) {
+      old.connect(0).must(Client.addWatch("/a", true));
+    }
+    owner.must(Client.addWatch("/a", true), Client.addWatch("/missing", false));
+    owner.stopReading();
+    Client writer = old.connect(0);
+    writer.must(
+        create("/a", PERSISTENT), create("/sibling", PERSISTENT), Client.delete("/sibling"));
+    old.runFor(Duration.ofSeconds(seconds));
+    writer.must(Client.times(500, _ -> Client.set("/a", "v")));
+    move();
+    rig.connect(0).must(create("/a/x", PERSISTENT), Client.delete("/a/x"));
+
+    Client client = resumed();
+    client.connect(1);
+    client.must(
+        client.setPersistentWatches(List.of("/missing"), List.of("/a")), Client.delete("/a"));
+
+    assertThat(client.events())
+        .hasSize(504)
+        .startsWith("CREATED /a")
+        .endsWith("DATA_CHANGED /a", "CREATED /a/x", "DELETED /a/x", "DELETED /a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unlessItLacksEventsForWhichTheBackupHadNoRoom(boolean hasHadAReply) {
+    owner.must(create("/a", PERSISTENT), Client.addWatch("/a", true));
+    Random random = new Random(1);
+    old.connect(0)
+        .must(Client.times(600, _ -> create("/a/" + new BigInteger(8000, random), PERSISTENT)));
+    if (hasHadAReply) {
+      owner.must(exists("/", false));
+    }
+    move();
+
+    Client client = resumed();
+    client.connect(1);
+    int list = client.send(client.setPersistentWatches(List.of(), List.of("/a")));
+    rig.await(() -> client.hasReply(list) || !client.isConnected());
+
+    assertThat(client.events()).isEmpty();
+    assertThat(client.connect(0)).isEqualTo(hasHadAReply);
+  }
+
+  private void move() {
+    old.server(0).kill();
+    Copy copy = new Copy(old).finish();
+    Inventory inventory = copy.inventory();
+    inventory.noteListeners(
+        Listeners.in(ChangeStreamTest.blockingStore(old, old.clientLoop), copy.zxid.join()));
+    Copy.Loading loading = copy.beginToLoad(rig, inventory);
+    rig.await(loading.outcome::isDone);
+    assertThat(loading.outcome).isCompleted();
   }
 
   private Client resumed() {

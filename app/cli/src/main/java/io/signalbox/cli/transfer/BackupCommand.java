@@ -9,6 +9,7 @@ import io.signalbox.server.transfer.BackupWriter;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Lineage;
+import io.signalbox.server.transfer.Listeners;
 import io.signalbox.server.transfer.Move;
 import io.signalbox.server.transfer.TakenSeats;
 import java.io.IOException;
@@ -95,18 +96,20 @@ public final class BackupCommand implements Runnable {
     Instant begun = Instant.now();
     BooleanSupplier servers = target.watchForServers();
     Move.Standing before = store.look(Move.Standing::in);
+    int embargoMillis = store.look(Failover::embargoMillis);
+    long zxid = target.copyTo(spool, report);
+    Move.Standing after = store.look(Move.Standing::in);
+    boolean sawServers =
+        move == 0 ? after.isStopped() || servers.getAsBoolean() : after.move().orElse(0) != move;
     var source =
         new BackupNote.Source(
             OldStore.locationOf(cluster.configuration()),
             move,
             before.activity(),
             before.mayHaveServers(),
-            store.look(Failover::embargoMillis),
-            store.look(TakenSeats::in));
-    long zxid = target.copyTo(spool, report);
-    Move.Standing after = store.look(Move.Standing::in);
-    boolean sawServers =
-        move == 0 ? after.isStopped() || servers.getAsBoolean() : after.move().orElse(0) != move;
+            embargoMillis,
+            store.look(TakenSeats::in),
+            sawServers ? Listeners.NONE : Listeners.in(store, zxid));
     var note =
         new BackupNote(
             begun,

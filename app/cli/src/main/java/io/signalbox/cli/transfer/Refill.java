@@ -7,11 +7,11 @@ import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StoredFormat;
+import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BulkLoad;
 import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Leap;
-import io.signalbox.server.transfer.TakenSeats;
 import io.signalbox.store.StoreOperator;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,7 +24,8 @@ import java.util.stream.StreamSupport;
  * @param zxid the moment that they show
  * @param date a time that the tree had reached by then
  */
-record Refill(long zxid, Optional<Instant> date, Iterable<Item> items, TakenSeats seats) {
+record Refill(
+    long zxid, Optional<Instant> date, Iterable<Item> items, Optional<BackupNote.Source> source) {
   /** Returns once the store serves them. The task runs before the store is changed. */
   Inventory load(
       Configuration configuration, Recovery.Plan intended, Runnable first, Report report) {
@@ -38,7 +39,10 @@ record Refill(long zxid, Optional<Instant> date, Iterable<Item> items, TakenSeat
       Iterable<Item> served = plan.isMove() ? itemsIn(format) : new WithoutClients(itemsIn(format));
       // The inventory keeps the items' own zxid, by which sessions are judged.
       Inventory inventory = Inventory.of(zxid, new RaisedItems(served.iterator(), plan, kept));
-      inventory.noteSeats(plan.isMove() ? seats : TakenSeats.NONE);
+      if (plan.isMove() && source.orElse(null) instanceof BackupNote.Source moved) {
+        inventory.noteSeats(moved.seats());
+        inventory.noteListeners(moved.listeners());
+      }
       inventory.noteAncestry(plan.ancestryIn(format));
       // Servers of 0.3 know no embargo.
       Duration embargo = format < Release.FORMAT_0_4 ? Duration.ZERO : plan.embargo();

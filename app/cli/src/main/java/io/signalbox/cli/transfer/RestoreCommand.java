@@ -12,7 +12,6 @@ import io.signalbox.server.archive.When;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.BackupReader;
 import io.signalbox.server.transfer.Inventory;
-import io.signalbox.server.transfer.TakenSeats;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
@@ -126,10 +125,7 @@ public final class RestoreCommand implements Runnable {
             head.zxid(),
             head.note().map(BackupNote::begun),
             backup::get,
-            head.note()
-                .flatMap(BackupNote::source)
-                .map(BackupNote.Source::seats)
-                .orElse(TakenSeats.NONE))
+            head.note().flatMap(BackupNote::source))
         .load(
             cluster.configuration(),
             plan,
@@ -169,7 +165,7 @@ public final class RestoreCommand implements Runnable {
     Optional<Instant> date =
         when.isZxid() ? Optional.empty() : Optional.of(Instant.ofEpochMilli(when.value()));
     Inventory inventory =
-        new Refill(zxid, date, tree.items(), TakenSeats.NONE)
+        new Refill(zxid, date, tree.items(), Optional.empty())
             .load(cluster.configuration(), plan, () -> {}, report);
     report.say("Restored and verified " + inventory);
   }

@@ -17,7 +17,6 @@ import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
 import io.signalbox.server.watch.LogReader;
 import io.signalbox.server.watch.Pieces;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,7 +54,7 @@ final class LogCompaction {
   private final Set<Watch> watches = new LinkedHashSet<>();
   private final Map<Watch, Change> firstChanges = new LinkedHashMap<>();
   private final NavigableSet<Change> persistent = new TreeSet<>();
-  private final List<LogPack> packs = new ArrayList<>();
+  private List<LogPack> packs = List.of();
   private long plainBytes;
   private long lastPersistentZxid;
   private long version;
@@ -179,18 +178,10 @@ final class LogCompaction {
   }
 
   private void fold(long roomBytes) {
-    while (!persistent.isEmpty() && plainBytes <= MAX_PLAIN_BYTES) {
-      List<Change> pack = new ArrayList<>();
-      int bytes = 0;
-      do {
-        bytes += LogPack.plainBytes(persistent.first());
-        pack.add(persistent.removeFirst());
-      } while (!persistent.isEmpty()
-          && bytes + LogPack.plainBytes(persistent.first()) <= LogPack.MAX_BYTES);
-      packs.add(LogPack.folding(pack, context.tail().format()));
-    }
-    if (!persistent.isEmpty() || packs.stream().mapToInt(LogPack::storedBytes).sum() > roomBytes) {
-      packs.clear();
+    packs = LogPack.split(persistent, it -> LogPack.folding(it, context.tail().format()));
+    if (plainBytes > MAX_PLAIN_BYTES
+        || packs.stream().mapToInt(LogPack::storedBytes).sum() > roomBytes) {
+      packs = List.of();
       lostZxid = Math.max(lostZxid, lastPersistentZxid);
     }
   }

@@ -9,6 +9,7 @@ import io.signalbox.runtime.Release;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 
@@ -41,6 +42,27 @@ public record LogPack(LogPosition first, LogPosition last, byte[] value) {
     return format >= Release.FORMAT_0_4
         ? of(changes)
         : new LogPack(changes.getFirst(), changes.getLast(), plain(changes, false).array());
+  }
+
+  /** Cuts changes that are in order into as few packs as may be. */
+  public static List<LogPack> split(
+      Collection<Change> changes, Function<List<Change>, LogPack> maker) {
+    List<List<Change>> runs = new ArrayList<>();
+    int bytes = 0;
+    for (Change change : changes) {
+      bytes += plainBytes(change);
+      if (runs.isEmpty() || bytes > MAX_BYTES) {
+        runs.add(new ArrayList<>());
+        bytes = plainBytes(change);
+      }
+      runs.getLast().add(change);
+    }
+    return runs.stream().map(maker).toList();
+  }
+
+  public static LogPack ofValue(byte[] value) {
+    List<Change> changes = changesOf(value);
+    return new LogPack(changes.getFirst(), changes.getLast(), value);
   }
 
   /** About what it takes of a store. */
@@ -78,8 +100,12 @@ public record LogPack(LogPosition first, LogPosition last, byte[] value) {
   }
 
   static List<Change> decode(Row row) {
-    boolean isCompressed = isCompressed(row);
-    ByteBuffer stored = ByteBuffer.wrap(row.value());
+    return changesOf(row.value());
+  }
+
+  private static List<Change> changesOf(byte[] pack) {
+    boolean isCompressed = pack[0] == MARK;
+    ByteBuffer stored = ByteBuffer.wrap(pack);
     ByteBuffer plain = isCompressed ? Zlib.expand(stored.position(1)) : stored;
     List<Change> changes = new ArrayList<>();
     for (long base = 0; plain.hasRemaining(); ) {

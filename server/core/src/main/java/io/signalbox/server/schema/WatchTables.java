@@ -66,6 +66,12 @@ public final class WatchTables {
         .ifPresent(key -> into.add(new Mutation.Set(key, PRESENT)));
   }
 
+  /** For a persistent watch that a load brings with its events. Its versionstamp is zero. */
+  public void subscribeLoaded(long session, Watch watch, TransactionBuilder into) {
+    redirect(new Subscriber(session, 0), watch, into);
+    into.add(versionstamps.set(keyUnderSession(session, watch), 0, PRESENT));
+  }
+
   /** Makes one of the session's subscriptions tell it through another feed. */
   public void redirect(Subscriber subscriber, Watch watch, TransactionBuilder into) {
     byte[] feed = ByteBuffer.allocate(Short.BYTES).putShort((short) subscriber.feed).array();
@@ -76,6 +82,10 @@ public final class WatchTables {
     into.add(new Mutation.Clear(keyUnderWatch(session, watch)));
     into.add(new Mutation.Clear(keyUnderSession(session, watch)));
     keyUnderParent(session, watch).ifPresent(key -> into.add(new Mutation.Clear(key)));
+  }
+
+  public RangeRead<List<Subscriber>> allSubscribers(Watch watch) {
+    return subscribers(watch, RangeRead.ALL);
   }
 
   /** The first sessions that subscribe to a watch. */

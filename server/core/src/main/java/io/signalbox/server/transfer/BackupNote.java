@@ -43,14 +43,21 @@ public record BackupNote(
       long activity,
       boolean mayHaveServers,
       int embargoMillis,
-      TakenSeats seats) {
+      TakenSeats seats,
+      Listeners listeners) {
     private byte[] encode() {
       byte[] text = location.getBytes(UTF_8);
       byte[] taken = seats.encode();
+      byte[] heard = listeners.encode();
       ByteBuffer out =
-          ByteBuffer.allocate(2 * Integer.BYTES + taken.length + text.length + 2 * Long.BYTES + 1);
+          ByteBuffer.allocate(
+              2 * Integer.BYTES + taken.length + heard.length + text.length + 2 * Long.BYTES + 1);
       out.putInt(text.length).put(text).putLong(move).putLong(activity);
-      return out.put((byte) (mayHaveServers ? 1 : 0)).putInt(embargoMillis).put(taken).array();
+      return out.put((byte) (mayHaveServers ? 1 : 0))
+          .putInt(embargoMillis)
+          .put(taken)
+          .put(heard)
+          .array();
     }
 
     private static Source decode(ByteBuffer in) {
@@ -62,7 +69,8 @@ public record BackupNote(
           in.getLong(),
           in.get() != 0,
           in.getInt(),
-          TakenSeats.decode(in));
+          TakenSeats.decode(in),
+          Listeners.decode(in));
     }
   }
 

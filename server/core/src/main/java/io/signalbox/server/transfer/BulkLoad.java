@@ -125,7 +125,7 @@ public final class BulkLoad {
   /** The last step. Once the result has come, the store serves. */
   public CompletableFuture<Void> open() {
     expected.requireWhole();
-    return step(this::startSessions);
+    return step(done -> writeListeners(() -> startSessions(done)));
   }
 
   /** Throws {@link TransferFailure} if no store can go on from the zxid. */
@@ -240,6 +240,19 @@ public final class BulkLoad {
       scan.add(change.itemId());
     }
     scan.run(done);
+  }
+
+  private void writeListeners(Runnable done) {
+    new BatchedWrite<>(
+            expected.listeners().iterator(),
+            it ->
+                it.sizeBytes()
+                    + it.watches().stream()
+                        .mapToInt(watch -> TreeTransaction.weightBytes(watch.path()))
+                        .sum(),
+            (listener, into) -> listener.write(expected.zxid(), tables, into),
+            _ -> {})
+        .start(done);
   }
 
   /** Last of all, so that each client has its whole timeout in which to come. */

@@ -1,5 +1,7 @@
 package io.signalbox.server.transfer;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.signalbox.protocol.Call;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A summary of all the items of one moment, whatever their order. Taking it shows that they can be
@@ -36,6 +39,7 @@ public final class Inventory {
   private long sourceMillis;
   private int embargoMillis;
   private TakenSeats seats = TakenSeats.NONE;
+  private Listeners listeners = Listeners.NONE;
   private Optional<Item.Rules> rules = Optional.empty();
   private Optional<Ancestry> ancestry = Optional.empty();
 
@@ -73,6 +77,17 @@ public final class Inventory {
 
   public void noteSeats(TakenSeats taken) {
     seats = taken;
+  }
+
+  public void noteListeners(Listeners carried) {
+    listeners = carried;
+  }
+
+  /** Those whose sessions are live. */
+  Stream<Listeners.Listener> listeners() {
+    Set<Long> live =
+        sessions().stream().filter(Item.Session::live).map(Item.Session::id).collect(toSet());
+    return listeners.all().stream().filter(it -> live.contains(it.session()));
   }
 
   TakenSeats seats() {

@@ -318,7 +318,8 @@ final class SessionWatches implements HeldWatches {
     }
     arm(local, zxid);
     local.listedAt = version;
-    mayOweUnnamed |= !local.isRestored();
+    // A load has left the one-shot watches behind.
+    mayOweUnnamed |= !local.isRestored() || local.loggedFrom == 0;
     return true;
   }
 

@@ -3,11 +3,17 @@ package io.signalbox.server.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.signalbox.protocol.EventType;
+import io.signalbox.server.schema.Acls;
 import io.signalbox.server.schema.Ancestry;
+import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.Lifespan;
+import io.signalbox.server.schema.LogPack;
 import io.signalbox.server.schema.NameOffsets;
+import io.signalbox.server.schema.Watch;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -118,7 +124,13 @@ class BackupFormatTest {
             .with(NameOffsets.NONE.skipping(0x5151_5100, NameOffsets.EVERY_PARENT));
     var source =
         new BackupNote.Source(
-            "store.nodes=a:1", 9, 10, true, 11, new TakenSeats(Map.of(1L, List.of(2L, 3L))));
+            "store.nodes=a:1",
+            9,
+            10,
+            true,
+            11,
+            new TakenSeats(Map.of(1L, List.of(2L, 3L))),
+            Listeners.NONE);
     var note = new BackupNote(Instant.EPOCH, false, ancestry, 12, Optional.of(source));
     var node = new Item.Node("/", null, ACL, 0, Lifespan.UNLIMITED, 1, 1, 1, 1, 1, 0, 0, 0x51, 0);
     var bytes = new ByteArrayOutputStream();
@@ -130,6 +142,18 @@ class BackupFormatTest {
     assertThat(read(bytes.toByteArray())).containsExactly(node);
     assertThat(new BackupReader(new ByteArrayInputStream(bytes.toByteArray())).note())
         .contains(note);
+  }
+
+  @Test
+  void listenersAreReadAsTheyWereWritten() {
+    var pack = LogPack.of(List.of(new Change(5, 1, EventType.DELETED, "/a/b", Acls.OPEN)));
+    var watches = List.of(Watch.recursive("/a"), Watch.persistent("/\u00e9"));
+    var listeners =
+        new Listeners(List.of(new Listeners.Listener(3, watches, 4, List.of(pack, pack))));
+
+    assertThat(Listeners.decode(ByteBuffer.wrap(listeners.encode())))
+        .usingRecursiveComparison()
+        .isEqualTo(listeners);
   }
 
   private static byte[] write(List<Item> items) {
