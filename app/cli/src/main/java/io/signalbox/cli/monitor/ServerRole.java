@@ -20,10 +20,6 @@ public record ServerRole(
     implements Role {
   private static final Logger LOG = LoggerFactory.getLogger(ServerRole.class);
 
-  public ServerRole(ServerAdmin server, Runnable stopListening, Duration drainTime) {
-    this(server, stopListening, drainTime, new BusyPaths(server));
-  }
-
   @Override
   public CompletableFuture<Readiness> readiness() {
     return Role.<Boolean>ask(done -> server.ping(() -> done.accept(true)))

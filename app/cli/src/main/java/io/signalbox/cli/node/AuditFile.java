@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes the audit log on a thread of its own, into a few files that take turns. A slow or full
- * disk never holds up a client: events that find no room are lost, and a line says how many.
+ * disk never holds up a client: events that find no room are lost, and a line says how many. Those
+ * that any stranger can cause leave a quarter of the room to the others.
  */
 final class AuditFile implements AuditLog {
   private static final Logger LOG = LoggerFactory.getLogger(AuditFile.class);
@@ -46,6 +47,7 @@ final class AuditFile implements AuditLog {
   private record Waiting(long timeMillis, long bytes, AuditEvent event) {}
 
   private Path file;
+  private KeptChanges kept;
   private long maxFileBytes;
   private final Counter lost;
   private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
@@ -58,7 +60,8 @@ final class AuditFile implements AuditLog {
   /** Fails if the file cannot be written. All the files together have about so many bytes. */
   AuditFile(Path file, long maxBytes, MeterRegistry meters, String operation) {
     this.file = begin(file, operation);
-    this.maxFileBytes = maxBytes / FILES;
+    this.kept = new KeptChanges(file);
+    this.maxFileBytes = maxBytes / (FILES + KeptChanges.FILES);
     this.lost = meters.counter("signalbox.audit.lost");
   }
 
@@ -69,8 +72,9 @@ final class AuditFile implements AuditLog {
     flush();
     Path former = file;
     file = begin(next, operation);
-    maxFileBytes = maxBytes / FILES;
+    maxFileBytes = maxBytes / (FILES + KeptChanges.FILES);
     if (!former.equals(next)) {
+      kept = new KeptChanges(next);
       noteIn(former, operation);
     }
   }
@@ -118,7 +122,9 @@ final class AuditFile implements AuditLog {
   @Override
   public void record(AuditEvent event) {
     long bytes = event.heldBytes();
-    if (waitingBytes.addAndGet(bytes) > MAX_WAITING_BYTES) {
+    long allBytes = waitingBytes.addAndGet(bytes);
+    if (allBytes > MAX_WAITING_BYTES
+        || (allBytes > MAX_WAITING_BYTES * 3 / 4 && AuditLines.needsNoRight(event))) {
       waitingBytes.addAndGet(-bytes);
       lose(1);
     } else {
@@ -173,12 +179,16 @@ final class AuditFile implements AuditLog {
   /** It opens the file each time, so that another program may move it away. */
   private void append(String lines) throws IOException {
     if (Files.exists(file) && Files.size(file) >= maxFileBytes) {
+      if (Files.exists(aged(FILES - 1))) {
+        kept.take(aged(FILES - 1), maxFileBytes);
+      }
       for (int age = FILES - 1; age > 0; age--) {
         if (Files.exists(aged(age - 1))) {
           Files.move(aged(age - 1), aged(age), StandardCopyOption.REPLACE_EXISTING);
         }
       }
     }
+    kept.sift(maxFileBytes);
     Files.write(file, lines.getBytes(UTF_8), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
   }
 

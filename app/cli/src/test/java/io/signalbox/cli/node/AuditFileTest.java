@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.signalbox.server.audit.AuditEvent;
+import io.signalbox.server.auth.Credentials;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +32,27 @@ class AuditFileTest {
     assertThat(directory.toFile().list()).hasSize(AuditFile.FILES);
     assertThat(file()).content().contains("znode=/24\t");
     assertThat(directory.resolve("audit.log.9")).content().contains("znode=/15\t");
+  }
+
+  @Test
+  void noFloodOfStrangersRotatesAnOrderAwayOrCrowdsItOut() throws IOException {
+    AuditFile log = new AuditFile(file(), 15 << 20, meters, "serverStart");
+    AuditEvent noise = new AuditEvent.Connected(1, Credentials.NONE, true, true);
+    while (meters.counter("signalbox.audit.lost").count() == 0) {
+      log.record(noise);
+    }
+    log.record(new AuditEvent.Ordered("ann@desk", "ban", "user \u00e9ve", ""));
+    for (int i = 0; i < 300; i++) {
+      log.flush();
+      IntStream.range(0, 1000).forEach(_ -> log.record(noise));
+    }
+
+    assertThat(Files.readAllLines(directory.resolve("audit.log.changes")))
+        .singleElement()
+        .asString()
+        .contains("\u00e9ve");
+    assertThat(Stream.of(directory.toFile().listFiles()).mapToLong(File::length).sum())
+        .isLessThan(15 << 20);
   }
 
   @Test

@@ -80,6 +80,21 @@ public final class AuditLines {
     }
   }
 
+  /** Whether the line is of a client's write that took effect, or of an operator's order. */
+  public static boolean isChangeOrOrder(String line) {
+    return line.contains("\tzxid=") || line.contains("\toperator=");
+  }
+
+  /** Whether a client that may change nothing can cause any number of such events. */
+  public static boolean needsNoRight(AuditEvent event) {
+    return switch (event) {
+      case AuditEvent.Answered it -> !WriteOutcome.of(it.write().request(), it.reply()).isOk();
+      case AuditEvent.Ordered it -> it.operator().isEmpty();
+      case AuditEvent.EphemeralsDeleted _, AuditEvent.Reaped _ -> false;
+      default -> true;
+    };
+  }
+
   private static void answered(AuditEvent.Answered event, Consumer<String> lines) {
     Request request = event.write().request();
     WriteOutcome outcome = WriteOutcome.of(request, event.reply());

@@ -1,10 +1,13 @@
 package io.signalbox.server.inspect;
 
 import io.signalbox.server.auth.Credentials;
+import io.signalbox.server.report.Load;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.ReadView;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -100,6 +103,19 @@ public final class Disclosure {
                     return (hasSecret ? open : seen).nameablePartOf(path).equals(path);
                   })
               .toList();
+        });
+  }
+
+  /**
+   * Counts the load of each path that a stranger could not find for the ancestor that they could.
+   */
+  public CompletableFuture<Map<String, Load>> withoutHiddenNames(Map<String, Load> loads) {
+    return lookups.read(
+        view -> {
+          VisibleTree open = new VisibleTree(view, Credentials.NONE);
+          Map<String, Load> shown = new HashMap<>();
+          loads.forEach((path, load) -> shown.merge(open.nameablePartOf(path), load, Load::plus));
+          return shown;
         });
   }
 }
