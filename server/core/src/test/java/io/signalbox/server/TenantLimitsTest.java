@@ -269,6 +269,17 @@ class TenantLimitsTest extends WithOperator {
   }
 
   @Test
+  void norDoesItWaitForMoreThanASecond() {
+    client.must(create("/first", EPHEMERAL), create("/second", EPHEMERAL));
+    limit(TEAM, 10, 0, 0, 0);
+    for (String lock : List.of("/first", "/second")) {
+      IntStream.range(0, 25).forEach(_ -> client.send(SET));
+
+      assertThat(timeOf(() -> client.must(delete(lock)))).isLessThan(ofMillis(1100));
+    }
+  }
+
+  @Test
   void aReleaseBehindEachBatchGainsNothing() {
     client.must(times(300, i -> create("/lock" + i, EPHEMERAL)));
     limit(TEAM, 100, 0, 0, 0);
@@ -392,6 +403,33 @@ class TenantLimitsTest extends WithOperator {
     assertThat(plain.hasReply(refused)).isFalse();
     assertThat(List.of(plain, sly)).noneMatch(it -> it.connect(0));
     List.of(client, away).forEach(it -> it.must(SET));
+  }
+
+  @Test
+  void anOldSessionStaysThoughItsFirstConnectionUnderTheLimitBrokeBeforeItsLogin() {
+    Op login = auth("digest", "ann:x");
+    Client away = rig.connect(1);
+    List.of(client, away).forEach(it -> it.must(login));
+    away.cut();
+    limit(user("ann"), 0, 0, 0, 1);
+    away.connect(2);
+    away.connect(1);
+    away.must(login);
+    rig.runFor(SOON);
+
+    away.must(SET);
+  }
+
+  @Test
+  void soDoesOneThatComesBackFromASubnetWithNoRoom() {
+    limit(address("10.0.0.0/8"), 0, 0, 0, 1);
+    clientAt("10.0.0.1").connect(0);
+    Client roaming = rig.connect(1);
+    roaming.host = "10.0.0.2";
+    roaming.connect(2);
+    rig.runFor(SOON);
+
+    roaming.must(SET);
   }
 
   @Test

@@ -80,9 +80,12 @@ public final class Passwords {
 
   /** What to store when a client has shown a password, which may not be one of this secret's. */
   public static byte[] of(byte[] current, byte[] shown) {
-    return accept(current, shown)
-        ? current
-        : ByteBuffer.allocate(2 * BYTES).put(current).put(shown).array();
+    return accept(current, shown) ? current : both(current, shown);
+  }
+
+  /** An exportable session always has both stored, which tells it from an imported one. */
+  public static byte[] both(byte[] current, byte[] shown) {
+    return ByteBuffer.allocate(2 * BYTES).put(current).put(shown).array();
   }
 
   private static byte[] signed(byte[] secret, byte[] name) {

@@ -3,6 +3,9 @@ package io.signalbox.server.schema;
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
+import io.signalbox.contract.Row;
+import java.io.DataInput;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 
@@ -21,8 +24,37 @@ public record SeatTable(long limit) {
     return new RangeRead<>(Range.startingWith(key), 1, rows -> RuleTable.number(key, rows));
   }
 
-  public RangeRead<Boolean> has(long session) {
-    return new RangeRead<>(Range.startingWith(seat(session)), 1, rows -> !rows.isEmpty());
+  /**
+   * A session's place in the count.
+   *
+   * @param passwords stand for the digests under which it was taken. Without any, it counts against
+   *     all
+   */
+  public record Seat(long session, List<Long> passwords) {}
+
+  public RangeRead<List<Seat>> seatOf(long session) {
+    return new RangeRead<>(Range.startingWith(seat(session)), 1, SeatTable::decode);
+  }
+
+  public RangeRead<List<Seat>> seats() {
+    return new RangeRead<>(
+        Range.startingWith(Keyspace.seats(limit, SEAT)), RangeRead.ALL, SeatTable::decode);
+  }
+
+  private static List<Seat> decode(List<Row> rows) {
+    return rows.stream()
+        .map(
+            row ->
+                new Seat(
+                    Keyspace.lastId(row.key()), Fields.decode(row.value(), DataInput::readLong)))
+        .toList();
+  }
+
+  /** Replaces a seat that is there, or has just been given. */
+  public void write(Seat seat, TransactionBuilder into) {
+    ByteBuffer value = ByteBuffer.allocate(Long.BYTES * seat.passwords.size());
+    seat.passwords.forEach(value::putLong);
+    into.add(new Mutation.Set(seat(seat.session), value.array()));
   }
 
   public RangeRead<List<Long>> sessions() {

@@ -32,6 +32,9 @@ public final class Sessions {
   /** New in the format 0.3. The origin follows the feed. */
   private static final int HAS_ORIGIN = 8;
 
+  /** New in the format 0.5. The first epoch follows the origin. */
+  private static final int HAS_FIRST_EPOCH = 64;
+
   private final Versionstamps versionstamps;
 
   Sessions(Versionstamps versionstamps) {
@@ -78,13 +81,24 @@ public final class Sessions {
   public void write(long session, SessionState state, TransactionBuilder into) {
     into.change(new ItemId.Session(session));
     boolean hasOrigin = state.origin() != 0;
-    int flags = (state.live() ? LIVE : 0) | (hasOrigin ? HAS_ORIGIN : 0);
+    boolean hasFirstEpoch = state.firstEpoch() != 0;
+    int flags =
+        (state.live() ? LIVE : 0)
+            | (hasOrigin ? HAS_ORIGIN : 0)
+            | (hasFirstEpoch ? HAS_FIRST_EPOCH : 0);
     ByteBuffer value =
-        ByteBuffer.allocate(15 + (hasOrigin ? Integer.BYTES : 0) + state.password().length);
+        ByteBuffer.allocate(
+            15
+                + (hasOrigin ? Integer.BYTES : 0)
+                + (hasFirstEpoch ? Long.BYTES : 0)
+                + state.password().length);
     value.put((byte) flags).putLong(state.epoch()).putInt(state.timeoutMillis());
     value.putShort((short) state.feed());
     if (hasOrigin) {
       value.putInt(state.origin());
+    }
+    if (hasFirstEpoch) {
+      value.putLong(state.firstEpoch());
     }
     value.put(state.password());
     into.add(new Mutation.Set(Keyspace.session(session, STATE), value.array()));
@@ -198,9 +212,11 @@ public final class Sessions {
     int feed = value.getShort();
     int origin = (flags & HAS_ORIGIN) == 0 ? 0 : value.getInt();
     value.position(value.position() + ((flags & HAS_XID) == 0 ? 0 : Integer.BYTES));
+    long firstEpoch = (flags & HAS_FIRST_EPOCH) != 0 ? value.getLong() : 0;
     byte[] password = new byte[value.remaining()];
     value.get(password);
-    return new SessionState((flags & LIVE) != 0, epoch, timeoutMillis, feed, password, origin);
+    return new SessionState(
+        (flags & LIVE) != 0, epoch, timeoutMillis, feed, password, origin, firstEpoch);
   }
 
   private Versionstamped decodeReceipt(List<Row> chunks) {

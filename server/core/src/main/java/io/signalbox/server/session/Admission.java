@@ -289,6 +289,10 @@ public final class Admission {
               connection.profile().audit().admitted(id, isNew);
             }
             connection.admit(session, handshake.accept(timeoutMillis, id, grant.password()));
+            if (!isNew) {
+              ImportedPassword.withdrawSoon(
+                  context, connection, handshake.password(), grant.password(), version);
+            }
             session.start(version);
           }
 
@@ -335,7 +339,14 @@ public final class Admission {
             isNew ? Lane.NEW_SESSION : Lane.RESUMPTION,
             claim.host(),
             new SessionAttach(
-                context, pauseDetector, claim, minVersion, isFresh, connection::isOpen, listener));
+                context,
+                pauseDetector,
+                claim,
+                minVersion,
+                isFresh,
+                this::newPassword,
+                connection::isOpen,
+                listener));
   }
 
   private byte[] newPassword() {

@@ -172,6 +172,9 @@ final class Connection extends Inbox implements Link.Receiver {
         close();
       } else {
         addCall(bytes, offset, length, heardNanos());
+        if (throttle instanceof Restraint restraint) {
+          restraint.noteFrame(bytes, offset, length);
+        }
       }
     }
     if (idlePings != null) {

@@ -3,6 +3,7 @@ package io.signalbox.server.session;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
+import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.expiry.SessionTermination;
 import io.signalbox.server.flow.Taps;
 import io.signalbox.server.flow.Tariff;
@@ -11,6 +12,7 @@ import io.signalbox.server.tenants.ActiveLimit;
 import io.signalbox.server.tenants.Eviction;
 import io.signalbox.server.tenants.RuleKeeper;
 import io.signalbox.server.tenants.Seats;
+import io.signalbox.server.tenants.Seats.Owed;
 import io.signalbox.server.tenants.Subject;
 import io.signalbox.server.txn.StoreContext;
 import java.util.ArrayDeque;
@@ -127,7 +129,8 @@ final class Enforcer {
                   limit,
                   session,
                   version,
-                  false,
+                  List.of(),
+                  Owed.NO,
                   has -> (has && connection.isOpen() ? then : refuse).run());
     }
     next.run();
@@ -171,7 +174,10 @@ final class Enforcer {
     }
   }
 
-  /** Only a new session waits for its seat. One that resumes has one, unless it has cheated. */
+  /**
+   * Only a new session waits for its seat. One that resumes gets one, unless it is younger than the
+   * limit and has put off its login.
+   */
   private void count(
       Connection connection, Restraint restraint, List<ActiveLimit> limits, Occasion occasion) {
     Lease lease = connection.liveness();
@@ -181,10 +187,20 @@ final class Enforcer {
     before.forEach(limit -> limit.noteConnected(-1));
     limits.forEach(limit -> limit.noteConnected(1));
     restraint.counted = limits;
-    for (ActiveLimit limit : limits.stream().filter(it -> !before.contains(it)).toList()) {
-      boolean isOwed =
+    Credentials earlier = restraint.countedAs;
+    restraint.countedAs = connection.credentials();
+    for (ActiveLimit limit : limits) {
+      Subject subject = limit.rule().subject();
+      List<Long> passwords = subject.passwordsOf(connection.credentials());
+      if (before.contains(limit) && passwords.equals(subject.passwordsOf(earlier))) {
+        continue;
+      }
+      Owed owed =
           occasion == Occasion.NEW_RULES
-              || (isNew ? !waits : lease.previousEpoch() <= limit.rule().since());
+                  || subject.kind() == Subject.Kind.ADDRESS
+                  || (isNew && !waits)
+              ? Owed.YES
+              : isNew ? Owed.NO : Owed.IF_OLDER_THAN_THE_LIMIT;
       if (waits) {
         restraint.bar();
       }
@@ -196,14 +212,19 @@ final class Enforcer {
               restraint.lift();
             }
           };
-      claim(limit, lease.session(), context.tail().watermark(), isOwed, answer);
+      claim(limit, lease.session(), context.tail().watermark(), passwords, owed, answer);
     }
   }
 
   private void claim(
-      ActiveLimit limit, long session, long version, boolean isOwed, Consumer<Boolean> answer) {
+      ActiveLimit limit,
+      long session,
+      long version,
+      List<Long> passwords,
+      Owed owed,
+      Consumer<Boolean> answer) {
     Consumer<Boolean> onOwnLoop = has -> context.loop().execute(() -> answer.accept(has));
-    seats.claim(limit, new Seats.Claim(session, version, isOwed, onOwnLoop));
+    seats.claim(limit, new Seats.Claim(session, version, passwords, owed, onOwnLoop));
   }
 
   /** The fence then closes the connection. */

@@ -1,5 +1,7 @@
 package io.signalbox.server.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.protocol.Call;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.txn.ReadRunner;
@@ -9,19 +11,28 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 
 /**
  * Finds the {@link OwnDeletes} among the calls of a connection that a limit delays, wherever they
- * are in its queue. Calls are numbered from the handshake on, and each is looked up once.
+ * are in its queue. Calls are numbered from the handshake on, and each is looked up once it is
+ * decoded. The newest in a backlog are also looked up at once.
  */
 final class Releases {
+  /** Of the deletes that it keeps for a look before they have left the {@link Backlog}. */
+  private static final int MAX_BACKLOGGED_BYTES = 32 << 10;
+
   private final StoreContext context;
   private final Connection connection;
   private final Runnable onFound;
-  private final NavigableSet<Long> found = new TreeSet<>();
+
+  /** By their numbers, when each was found. */
+  private final NavigableMap<Long, Long> found = new TreeMap<>();
+
+  private final NavigableMap<Long, Call> backlogged = new TreeMap<>();
+  private int backloggedBytes;
   private long firstUnseen;
   private boolean mayHaveUnseen = true;
   private boolean isLooking;
@@ -36,9 +47,36 @@ final class Releases {
     mayHaveUnseen |= OwnDeletes.mayBeginWith(call);
   }
 
+  /** The connection's last frame, which may be a delete, has not been decoded. */
+  void noteBacklogged(byte[] bytes, int offset, int length) {
+    if (length <= MAX_BACKLOGGED_BYTES / 3
+        && Call.decode(bytes, offset, length) instanceof Call call
+        && OwnDeletes.mayBeginWith(call)) {
+      backlogged.put(firstUndecoded() + connection.backloggedFrames() - 1, call);
+      backloggedBytes += call.weightBytes();
+      mayHaveUnseen = true;
+      while (backloggedBytes > MAX_BACKLOGGED_BYTES) {
+        backloggedBytes -= backlogged.pollFirstEntry().getValue().weightBytes();
+      }
+    }
+  }
+
   /** Whether any that it has found is unanswered. */
   boolean areWaiting() {
-    return !found.isEmpty() && found.last() >= connection.answeredCalls();
+    return found.ceilingKey(connection.answeredCalls()) != null;
+  }
+
+  boolean areAllDecoded() {
+    return found.ceilingKey(firstUndecoded()) == null;
+  }
+
+  /** When the oldest was found, given that one is waiting. */
+  long foundNanos() {
+    return requireNonNull(found.ceilingEntry(connection.answeredCalls())).getValue();
+  }
+
+  private long firstUndecoded() {
+    return connection.answeredCalls() + connection.callCount();
   }
 
   boolean isLooking() {
@@ -46,23 +84,25 @@ final class Releases {
   }
 
   boolean isNext() {
-    return found.contains(connection.answeredCalls());
+    return found.containsKey(connection.answeredCalls());
   }
 
-  /** The oldest calls, through the last release, given that one is waiting. */
+  /** The decoded calls, through the last release, given that one is waiting. */
   List<Call> withCallsAhead() {
     return callsThroughLast(_ -> true);
   }
 
   /** The same without the releases. */
   List<Call> callsAhead() {
-    return callsThroughLast(number -> !found.contains(number));
+    return callsThroughLast(number -> !found.containsKey(number));
   }
 
   private List<Call> callsThroughLast(LongPredicate isWanted) {
     List<Call> wanted = new ArrayList<>();
     Iterator<Call> calls = connection.calls();
-    for (long number = connection.answeredCalls(); number <= found.last(); number++) {
+    for (long number = connection.answeredCalls();
+        number <= found.lastKey() && calls.hasNext();
+        number++) {
       Call call = calls.next();
       if (isWanted.test(number)) {
         wanted.add(call);
@@ -94,8 +134,8 @@ final class Releases {
                     .toList(),
             own -> {
               isLooking = false;
-              found.headSet(connection.answeredCalls()).clear();
-              found.addAll(own);
+              found.headMap(connection.answeredCalls()).clear();
+              own.forEach(number -> found.putIfAbsent(number, connection.nowNanos()));
               if (!own.isEmpty()) {
                 onFound.run();
               }
@@ -104,7 +144,9 @@ final class Releases {
   }
 
   private Map<Long, Call> takeUnseen() {
-    Map<Long, Call> deletes = new LinkedHashMap<>();
+    Map<Long, Call> deletes = new LinkedHashMap<>(backlogged);
+    backlogged.clear();
+    backloggedBytes = 0;
     Iterator<Call> calls = connection.calls();
     long number = connection.answeredCalls();
     for (int nodes = 0; calls.hasNext() && nodes < OwnDeletes.MAX_NODES; number++) {

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.OpCode;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.auth.Caller;
+import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.flow.Tariff;
 import io.signalbox.server.flow.Throttle;
 import io.signalbox.server.tenants.ActiveLimit;
@@ -23,17 +25,21 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>No call waits for over a third of the timeout. The connection is closed instead.
  *   <li>The deletes of the session's own ephemerals do not wait, so a lock can always be released.
- *       The calls ahead of one go on credit. If they are too many to wait for, or have waited too
- *       long for want of credit, they are refused, and the hang-up follows the delete.
+ *       The calls ahead of one go on credit. If they are too many to wait for, or have held it up
+ *       for a second for want of credit, they are refused, and the hang-up follows the delete.
  *   <li>Nor does a close. The calls ahead of it that would wait get CONNECTIONLOSS.
  * </ul>
  */
 final class Restraint extends Throttle {
+  private static final Duration MAX_WAIT_OF_A_RELEASE = Duration.ofSeconds(1);
+
   private final StoreContext context;
   private final Connection connection;
 
   /** The limits on sessions that it counts against. */
   List<ActiveLimit> counted = List.of();
+
+  Credentials countedAs = Credentials.NONE;
 
   /** How many things keep it from all reads and writes: a ban, or a seat that it does not have. */
   private int bars;
@@ -46,13 +52,15 @@ final class Restraint extends Throttle {
   private boolean isLookingUpOwner;
   private boolean givesUpCalls;
 
-  /** Null until it first waits. */
+  /** Null until it first waits, or has a delete in its backlog. */
   private @Nullable Releases releases;
 
   private boolean hasNewRelease;
 
   /** It would have been hung up on, and is served only its releases first. */
   private boolean isLeaving;
+
+  private boolean isRetiring;
 
   Restraint(StoreContext context, Connection connection, Tariff tariff) {
     super(tariff);
@@ -86,14 +94,14 @@ final class Restraint extends Throttle {
 
   /** Tells how many of the oldest calls may begin after all, given that the first is waiting. */
   private int makeWayForReleases(List<Call> calls) {
-    if (releases == null) {
-      releases = new Releases(context, connection, () -> hasNewRelease = true);
-    }
+    releases = releases();
     if (connection.callCount() > 1) {
       releases.look();
     }
     if (hasNewRelease && isWaiting() && releases.areWaiting() && !releases.isNext()) {
       hasNewRelease = false;
+      cancelDeadline();
+      watchDeadline();
       List<Call> ahead = releases.callsAhead();
       // A call waits for what those before it cost.
       if (takeLongerThan(ahead.subList(0, ahead.size() - 1), maxDelayNanos())) {
@@ -110,11 +118,35 @@ final class Restraint extends Throttle {
   /** Its ephemerals might go at any time. No other write may take effect after one that did not. */
   private int admitOnlyRelease(List<Call> calls) {
     requireNonNull(releases).look();
+    retireBehindReleases();
     if (!releases.isNext()) {
       return 0;
     }
     waive(calls.subList(0, 1));
     return 1;
+  }
+
+  /** To retire drops the backlog. */
+  private void retireBehindReleases() {
+    if (!isRetiring && releases().areAllDecoded()) {
+      isRetiring = true;
+      context.loop().execute(connection::retire);
+    }
+  }
+
+  private Releases releases() {
+    if (releases == null) {
+      releases = new Releases(context, connection, () -> hasNewRelease = true);
+    }
+    return releases;
+  }
+
+  /** A call has come, whose bytes are only lent. */
+  void noteFrame(byte[] bytes, int offset, int length) {
+    if (connection.backloggedFrames() > 0
+        && (connection.lastOpCode() == OpCode.DELETE || connection.lastOpCode() == OpCode.MULTI)) {
+      releases().noteBacklogged(bytes, offset, length);
+    }
   }
 
   private boolean hasReleases() {
@@ -182,8 +214,13 @@ final class Restraint extends Throttle {
     stopWaiting();
     counted.forEach(limit -> limit.noteConnected(-1));
     counted = List.of();
+    cancelDeadline();
+  }
+
+  private void cancelDeadline() {
     if (deadline != null) {
       deadline.cancel();
+      deadline = null;
     }
   }
 
@@ -215,7 +252,8 @@ final class Restraint extends Throttle {
       stopWaiting();
       isLeaving = true;
       waitedNanos = connection.nowNanos();
-      context.loop().execute(connection::retire);
+      retireBehindReleases();
+      context.loop().execute(connection::flush);
     } else {
       connection.close();
     }
@@ -226,7 +264,11 @@ final class Restraint extends Throttle {
   }
 
   private long nanosLeft() {
-    return connection.oldestArrivalNanos() + maxDelayNanos() - connection.nowNanos();
+    long nowNanos = connection.nowNanos();
+    long left = connection.oldestArrivalNanos() + maxDelayNanos() - nowNanos;
+    return hasReleases()
+        ? Math.min(left, releases().foundNanos() + MAX_WAIT_OF_A_RELEASE.toNanos() - nowNanos)
+        : left;
   }
 
   @SuppressWarnings("ReferenceEquality") // A client may send the same call twice.

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +109,7 @@ final class SessionAttach implements UnitOfWork {
   private final Claim claim;
   private final long minVersion;
   private final boolean isFresh;
+  private final Supplier<byte[]> newSecrets;
   private final BooleanSupplier wanted;
   private final Listener listener;
 
@@ -137,6 +139,7 @@ final class SessionAttach implements UnitOfWork {
       Claim claim,
       long minVersion,
       boolean isFresh,
+      Supplier<byte[]> newSecrets,
       BooleanSupplier wanted,
       Listener listener) {
     this.context = context;
@@ -144,6 +147,7 @@ final class SessionAttach implements UnitOfWork {
     this.claim = claim;
     this.minVersion = minVersion;
     this.isFresh = isFresh;
+    this.newSecrets = newSecrets;
     this.wanted = wanted;
     this.listener = listener;
   }
@@ -184,7 +188,11 @@ final class SessionAttach implements UnitOfWork {
         !importLock.admitsClients(migration.awaitImport())
             || (resumes && (mayBeAbandoned(state) || wasToldOf(epoch, state)))
             || (!isFresh && resumes && isSuspect(state) && !ownEpochs.contains(state.epoch()));
-    boolean mayBeEarly = isFresh && resumes && isSettled(state, heartbeat);
+    boolean getsNewSecret =
+        resumes
+            && !migration.exportableSessions()
+            && ImportedPassword.isSecretOf(claim.session, state);
+    boolean mayBeEarly = isFresh && !getsNewSecret && resumes && isSettled(state, heartbeat);
     assuredNanos = () -> mayBeEarly ? assuredNanos(state, heartbeat.getFirst()) : 0;
     isGivenUp = !resumes && !claim.isNew && isTooSoonToRefuse(state, txn.view());
     grant = null;
@@ -197,9 +205,17 @@ final class SessionAttach implements UnitOfWork {
       boolean isSuspect = resumes && isSuspect(state);
       ownEpochs.add(epoch);
       byte[] secret = resumes ? Passwords.current(state.password()) : claim.password;
+      secret = getsNewSecret ? newSecrets.get() : secret;
       secret = migration.exportableSessions() ? ZooKeeperPasswords.of(claim.session) : secret;
-      byte[] passwords = Passwords.of(secret, claim.password);
-      var attached = new SessionState(true, epoch, claim.timeoutMillis, claim.feed, passwords);
+      byte[] passwords =
+          isFixed(secret)
+              ? Passwords.both(secret, claim.password)
+              : Passwords.of(secret, claim.password);
+      long firstEpoch =
+          resumes || context.tail().format() < Release.FORMAT_0_5 ? state.firstEpoch() : epoch;
+      var attached =
+          new SessionState(true, epoch, claim.timeoutMillis, claim.feed, passwords)
+              .begunAt(firstEpoch);
       FirstBeat first = beat(state, epoch, isSuspect, txn);
       grant = new Grant(password(secret, epoch), epoch, state.epoch(), first, isSuspect);
       pauseDetector.guard(txn.builder());

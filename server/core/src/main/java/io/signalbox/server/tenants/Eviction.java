@@ -69,7 +69,13 @@ public final class Eviction implements UnitOfWork {
     sessions.write(
         session,
         new SessionState(
-            true, epoch, state.timeoutMillis(), state.feed(), password, state.origin()),
+            true,
+            epoch,
+            state.timeoutMillis(),
+            state.feed(),
+            password,
+            state.origin(),
+            state.firstEpoch()),
         into);
     view.tables().feeds().fence(session, state, into);
   }

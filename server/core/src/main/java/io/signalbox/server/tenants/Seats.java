@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.SeatTable;
+import io.signalbox.server.schema.SeatTable.Seat;
 import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -18,12 +20,16 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
  * Decides which sessions a limit has room for. They are counted in the store, so the count is exact
  * for the whole cluster, and includes sessions that are not connected just now. All of a server's
  * claims on one limit share a transaction, on a loop that serves no connection.
+ *
+ * <p>Each {@linkplain Subject#passwordsOf password} of a user has the whole room to itself, so a
+ * wrong one takes nothing from the right one.
  */
 public final class Seats {
   private static final int MAX_CLAIMS = 1000;
@@ -36,10 +42,18 @@ public final class Seats {
    * A session's request to be counted.
    *
    * @param version one that shows the session
-   * @param isOwed whether it is granted even if there is no room
+   * @param passwords as {@link Subject#passwordsOf} gives them
    * @param answer is called on the loop of the seats
    */
-  public record Claim(long session, long version, boolean isOwed, Consumer<Boolean> answer) {}
+  public record Claim(
+      long session, long version, List<Long> passwords, Owed owed, Consumer<Boolean> answer) {}
+
+  /** Whether a seat is granted even if there is no room. */
+  public enum Owed {
+    NO,
+    IF_OLDER_THAN_THE_LIMIT,
+    YES
+  }
 
   private final StoreContext context;
 
@@ -74,6 +88,30 @@ public final class Seats {
     }
   }
 
+  /** The sessions that have seats, by password. */
+  private static final class Occupancy {
+    private final Set<Long> ofAll = new HashSet<>();
+    private final Map<Long, Set<Long>> byPassword = new HashMap<>();
+
+    void add(Seat seat) {
+      if (seat.passwords().isEmpty()) {
+        ofAll.add(seat.session());
+      }
+      seat.passwords()
+          .forEach(it -> byPassword.computeIfAbsent(it, _ -> new HashSet<>()).add(seat.session()));
+    }
+
+    int rivalsOf(Seat seat) {
+      ToIntFunction<Set<Long>> others = all -> all.size() - (all.contains(seat.session()) ? 1 : 0);
+      return others.applyAsInt(ofAll)
+          + seat.passwords().stream()
+              .map(it -> byPassword.getOrDefault(it, Set.of()))
+              .mapToInt(others)
+              .max()
+              .orElse(0);
+    }
+  }
+
   private final class Seating implements UnitOfWork {
     private final ActiveLimit limit;
     private final SeatTable table;
@@ -95,36 +133,69 @@ public final class Seats {
     @Override
     public void prefetch(Wants wants) {
       wants.view().want(table.count());
-      claims.forEach(claim -> wants.view().want(table.has(claim.session)));
+      claims.forEach(claim -> wants.view().want(table.seatOf(claim.session)));
     }
 
     @Override
     public void apply(TreeTransaction txn) {
       ReadView view = txn.view();
       long count = view.get(table.count());
-      long room = limit.rule().sessions() - count;
-      List<Claim> unseated =
-          claims.stream().filter(it -> !view.get(table.has(it.session))).toList();
-      List<Long> freed = unseated.size() > Math.max(0, room) ? findEnded(view) : List.of();
-      Set<Long> given = new LinkedHashSet<>();
+      long room = limit.rule().sessions();
+      List<Claim> unseated = claims.stream().filter(it -> !isSeated(it, view)).toList();
+      Occupancy occupancy = new Occupancy();
+      List<Long> freed =
+          unseated.size() > Math.max(0, room - count) ? findEnded(view, occupancy) : List.of();
+      List<Seat> granted = new ArrayList<>();
       refused.clear();
       for (Claim claim : unseated) {
-        (claim.isOwed || given.size() < room + freed.size() ? given : refused).add(claim.session);
+        Seat seat = new Seat(claim.session, claim.passwords);
+        if (occupancy.rivalsOf(seat) < room || isOwed(claim, view)) {
+          occupancy.add(seat);
+          granted.add(seat);
+        } else {
+          refused.add(claim.session);
+        }
       }
-      refused.removeAll(given);
-      if (!given.isEmpty() || !freed.isEmpty()) {
+      if (!granted.isEmpty() || !freed.isEmpty()) {
+        Set<Long> given = new LinkedHashSet<>();
+        granted.stream()
+            .map(Seat::session)
+            .filter(it -> view.get(table.seatOf(it)).isEmpty())
+            .forEach(given::add);
         table.change(count, given, freed, txn.builder());
+        granted.stream()
+            .filter(it -> given.contains(it.session()) || !freed.contains(it.session()))
+            .forEach(it -> table.write(it, txn.builder()));
       }
     }
 
-    private List<Long> findEnded(ReadView view) {
-      List<Long> seated = view.get(table.sessions());
-      searched = seated.size();
-      List<Long> ended =
-          seated.stream()
-              .filter(it -> !view.get(view.tables().sessions().state(it)).live())
-              .toList();
-      return ended.subList(0, Math.min(MAX_FREED, ended.size()));
+    private boolean isSeated(Claim claim, ReadView view) {
+      return view.get(table.seatOf(claim.session)).stream()
+          .map(Seat::passwords)
+          .anyMatch(
+              it ->
+                  it.isEmpty() || (!claim.passwords.isEmpty() && it.containsAll(claim.passwords)));
+    }
+
+    private boolean isOwed(Claim claim, ReadView view) {
+      return claim.owed == Owed.YES
+          || (claim.owed == Owed.IF_OLDER_THAN_THE_LIMIT
+              && view.get(view.tables().sessions().state(claim.session)).firstEpoch()
+                  <= limit.rule().since());
+    }
+
+    private List<Long> findEnded(ReadView view, Occupancy live) {
+      List<Seat> seats = view.get(table.seats());
+      searched = seats.size();
+      List<Long> ended = new ArrayList<>();
+      for (Seat seat : seats) {
+        if (view.get(view.tables().sessions().state(seat.session())).live()) {
+          live.add(seat);
+        } else if (ended.size() < MAX_FREED) {
+          ended.add(seat.session());
+        }
+      }
+      return ended;
     }
 
     @Override

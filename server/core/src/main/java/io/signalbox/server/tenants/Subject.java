@@ -1,9 +1,12 @@
 package io.signalbox.server.tenants;
 
 import io.signalbox.server.auth.Credentials;
+import io.signalbox.server.auth.Schemes;
 import io.signalbox.server.auth.Subnet;
 import io.signalbox.server.schema.RuleTable;
+import java.util.List;
 import java.util.Locale;
+import org.apache.zookeeper.data.Id;
 
 /**
  * What a limit or a ban applies to.
@@ -35,6 +38,21 @@ public record Subject(Kind kind, String name) {
   public boolean isUser(String provenName) {
     return provenName.equals(name)
         || provenName.substring(provenName.indexOf(':') + 1).equals(name);
+  }
+
+  /**
+   * Stands for the passwords with which the client has given this user's name, unless it has proved
+   * that name. Anybody can give any name in a digest, and no server knows which password is right.
+   */
+  public List<Long> passwordsOf(Credentials client) {
+    List<Id> ids =
+        client.proven().stream()
+            .filter(
+                id -> kind == Kind.USER && isUser(id.getScheme() + ":" + Schemes.publicUserOf(id)))
+            .toList();
+    return ids.stream().allMatch(id -> id.getScheme().equals(Schemes.DIGEST))
+        ? ids.stream().map(id -> RuleTable.idOf(id.getId())).toList()
+        : List.of();
   }
 
   public long id() {

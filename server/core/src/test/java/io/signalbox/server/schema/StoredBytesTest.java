@@ -202,6 +202,9 @@ class StoredBytesTest {
     show(
         "A session with its origin",
         into -> tables.sessions().write(SESSION, state.from("host"), into));
+    show(
+        "A session with its first epoch, from 0.5 on",
+        into -> tables.sessions().write(SESSION, state.from("host").begunAt(9), into));
     show("A session that a client with no zxid resumed at xid 9, from 0.3 on", withXid(0x05));
     show("The same, resumed again by one that has asked nothing", withXid(0x15));
     show("A heartbeat", into -> tables.expiry().writeHeartbeat(SESSION, 30_000, OLD_ZXID, into));
