@@ -1,6 +1,6 @@
 # A hard limit read outside the budget
 
-2027-01-05 · current
+2027-01-05 · replaced by [A quota was set on a glimpse of its subtree](bug-a-quota-was-set-on-a-glimpse-of-its-subtree.md)
 
 Twenty requests of a few bytes, each of which set a hard limit, had a serving loop read 38 MB that no budget counted. One multi of them could hold 8,192 nodes of any size, and any number of sessions could send one. No release had this.
 

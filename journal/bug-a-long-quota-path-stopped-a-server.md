@@ -12,7 +12,7 @@
 
 **Elsewhere.** We sent every operation with paths just under and over four limits, in three spellings and at eight places in the tree, alone and in multis. Only the two places with `zookeeper_limits` failed.
 
-**Not done.** An exception that concerns one request still ends the process, and what a multi makes is still measured only once it is built.
+**Since then,** [no transaction walks a subtree](bug-a-quota-was-set-on-a-glimpse-of-its-subtree.md), and [such an exception ends only its connection](bug-one-multi-exhausted-the-heap.md).
 
 **Cost.** None.
 

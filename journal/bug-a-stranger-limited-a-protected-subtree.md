@@ -1,6 +1,6 @@
 # A stranger could stop all creates in a protected subtree
 
-2027-01-06 · current
+2027-01-06 · replaced by [A quota was set on a glimpse of its subtree](bug-a-quota-was-set-on-a-glimpse-of-its-subtree.md)
 
 **How it showed.** `/` and `/locks` were closed. A stranger gave `/locks` a quota with `countHardLimit=0`, under an ACL of its own. Nobody could take a lock, and the owner could not delete the quota.
 

@@ -1,6 +1,6 @@
 # Quotas that no writer conflicts on, corrected by a recount
 
-2027-01-05 · current
+2027-01-05 · replaced by [Concurrent writers passed a hard quota](bug-concurrent-writers-passed-a-hard-quota.md)
 
 ## Problem
 

@@ -203,12 +203,9 @@ class BoundedWorkTest {
   @Test
   void aMultiOfThemReadsNoMoreThanAnyOther() {
     Op limits = multi(hardLimitsOnHeavySubtrees());
-    long before = rig.store.scannedBytes();
+    int xid = owner.send(limits);
 
-    owner.call(limits);
-
-    assertThat(rig.store.scannedBytes() - before)
-        .isLessThan(SMALL.limits().memory().readBytes() / 2);
+    assertThat(rig.mostBytesUnderWay(0, () -> owner.hasReply(xid))).isLessThan(8 << 20);
   }
 
   /** Tiny requests. Who may make each depends on the 2 MB of nodes that it covers. */

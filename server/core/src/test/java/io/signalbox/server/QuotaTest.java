@@ -27,11 +27,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Quotas are exact where writes do not race, cause no conflict, and mend their own counts. */
+/** Quotas are exact, and cause hardly a conflict while they have room. */
 class QuotaTest {
   private static final String LIMITS = "/zookeeper/quota/q/zookeeper_limits";
   private static final String STATS = "/zookeeper/quota/q/zookeeper_stats";
@@ -180,7 +183,7 @@ class QuotaTest {
   }
 
   @Test
-  void racingWritersPassAHardLimitByNoMoreThanOneWriteEach() {
+  void racingWritersFillAHardLimitExactly() {
     setQuota("countHardLimit=100");
     List<Hammer> hammers =
         IntStream.range(0, 12)
@@ -191,8 +194,79 @@ class QuotaTest {
     Hammer.settle(rig, hammers);
 
     int children = client.call(exists("/q", false)).stat().getNumChildren();
-    assertThat(children + 1).isBetween(100, 100 + hammers.size() - 1);
+    assertThat(children + 1).isEqualTo(100);
     assertThat(usage()).isEqualTo("count=%d,bytes=0".formatted(children + 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"countHardLimit=3031,3000", "byteHardLimit=300000,3000", "countHardLimit=131,100"})
+  void soDoWritersWithNoNodeInCommonAndNoneOfThemStarves(String limit, int room) {
+    client.must(Client.times(30, i -> create("/q/" + i, PERSISTENT)));
+    setQuota(limit);
+    rig.store.conflictByGroup();
+    List<Hammer> hammers =
+        IntStream.range(0, 30)
+            .mapToObj(
+                i ->
+                    new Hammer(
+                        rig, i % 3, n -> create("/q/" + i + "/" + n, new byte[100], PERSISTENT)))
+            .toList();
+    Hammer.run(rig, hammers, Duration.ofSeconds(3));
+    Hammer.settle(rig, hammers);
+
+    assertThat(hammers.stream().flatMap(it -> it.replies.stream()))
+        .filteredOn(it -> it.error() == OK)
+        .hasSize(room);
+    assertThat(hammers).allMatch(it -> it.replies.size() > 100);
+    assertThat(usage()).isEqualTo("count=%d,bytes=%d".formatted(31 + room, 100 * room));
+  }
+
+  @Test
+  void setsOfOneNodeFromEveryServerAreCountedExactlyAndNoneStarves() {
+    setQuota("count=9");
+    List<Hammer> hammers =
+        IntStream.range(0, 30)
+            .mapToObj(i -> new Hammer(rig, i % 3, _ -> set("/q", "v".repeat(i + 1))))
+            .toList();
+    Hammer.run(rig, hammers, Duration.ofSeconds(2));
+    Hammer.settle(rig, hammers);
+
+    assertThat(usage()).isEqualTo("count=1,bytes=" + client.call(get("/q", false)).text().length());
+    assertThat(hammers).allMatch(it -> it.replies.size() > 50);
+  }
+
+  @Test
+  void aNewQuotaOnThousandsOfBusyNodesIsExactFromItsReplyOn() {
+    plant(20, 200);
+    List<Hammer> hammers = List.of(new Hammer(rig, 1, n -> create("/q/0/new-" + n, PERSISTENT)));
+    client.must(create(STATS, PERSISTENT));
+    int xid = client.send(create(LIMITS, ROOMY.getBytes(UTF_8), PERSISTENT));
+    while (!client.hasReply(xid)) {
+      Hammer.run(rig, hammers, Duration.ofMillis(1));
+    }
+    Hammer.settle(rig, hammers);
+
+    assertThat(usage())
+        .isEqualTo("count=%d,bytes=4000".formatted(4021 + hammers.getFirst().replies.size()));
+  }
+
+  @Test
+  void aWriteThatIsSentBehindAChangeOfALimitIsJudgedByTheNewOne() {
+    setQuota("countHardLimit=1");
+    Op oneMore = create("/q/n-", SEQUENTIAL);
+
+    assertThat(client.outcomes(set(LIMITS, "countHardLimit=2"), oneMore)).containsOnly(OK);
+    assertThat(client.outcomes(oneMore, delete(LIMITS), oneMore))
+        .containsExactly(QUOTA_EXCEEDED, OK, OK);
+  }
+
+  @Test
+  void noSubtreeIsReadForARequestThatFailsAnyway() {
+    plant(6, 500);
+    long scanned = rig.store.scannedBytes();
+    other.call(multi(create(LIMITS, ROOMY.getBytes(UTF_8), PERSISTENT), delete("/none")));
+
+    assertThat(rig.store.scannedBytes() - scanned).isLessThan(10_000);
   }
 
   @Test
@@ -211,7 +285,7 @@ class QuotaTest {
   }
 
   @Test
-  void theErrorThatRacingSetsLeaveIsCorrected() {
+  void racingSetsLeaveNoError() {
     setQuota(ROOMY);
     rig.runFor(Duration.ofSeconds(3));
     ModelStore.Hold hold = rig.store.holdNext(Rig.touching("/q"));
@@ -220,9 +294,7 @@ class QuotaTest {
     other.must(set("/q", "12345"));
     hold.release();
     assertThat(client.reply(last).error()).isEqualTo(OK);
-    assertThat(usage()).isEqualTo("count=1,bytes=8");
 
-    rig.runFor(ROUND);
     assertThat(usage()).isEqualTo("count=1,bytes=3");
   }
 
@@ -249,13 +321,11 @@ class QuotaTest {
   void aSubtreeThatOutlastsItsVersionIsStillCounted() {
     plant(40, 200);
     rig.store.setMaxDelay(Duration.ofMillis(120));
-    setQuota(ROOMY);
     Duration start = rig.now();
-    while (!usage().equals("count=8041,bytes=8000")) {
-      assertThat(rig.now().minus(start)).isLessThan(Duration.ofMinutes(1));
-    }
+    setQuota(ROOMY);
 
-    assertThat(rig.now().minus(start)).isGreaterThan(Duration.ofSeconds(7));
+    assertThat(usage()).isEqualTo("count=8041,bytes=8000");
+    assertThat(rig.now().minus(start)).isBetween(Duration.ofSeconds(7), Duration.ofMinutes(1));
   }
 
   @Test
@@ -379,9 +449,10 @@ class QuotaTest {
   }
 
   @Test
-  void aSubtreeThatIsTooLargeToLookThroughIsLimitedOnlyByTheRootsAdministrator() {
+  void toTakeAnOpenRootGivesNoRightToLimitALargeSubtree() {
     plant(6, 500);
-    client.must(AclTest.AS_ANN, setAcl("/", AclTest.ANN_ALL));
+    closeToAllButAnn("/q/5/499");
+    other.must(Client.auth("digest", "eve:secret"), setAcl("/", new ACL(31, new Id("auth", ""))));
     Op limit = create(LIMITS, "countHardLimit=0".getBytes(UTF_8), PERSISTENT);
 
     assertThat(other.call(limit).error()).isEqualTo(NO_AUTH);
@@ -399,9 +470,6 @@ class QuotaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Everybody administers an open root",
-      withExceptions = AssertionError.class)
   void aHardLimitDoesNotStopAProtectedSubtreeBehindThousandsOfOpenNodes() {
     plant(6, 500);
     client.must(
@@ -418,7 +486,7 @@ class QuotaTest {
   void aLimitThatWasAcceptedHoldsInAPrivateNodeBehindThousandsAndWhenItsOwnerRaisesIt() {
     plant(6, 500);
     closeToAllButAnn("/q/5/499");
-    other.must(create(LIMITS, "countHardLimit=3007".getBytes(UTF_8), PERSISTENT));
+    client.must(create(LIMITS, "countHardLimit=3007".getBytes(UTF_8), PERSISTENT));
     rig.runFor(ROUND);
     Op oneMore = create("/q/5/499/n-", SEQUENTIAL);
     assertThat(client.call(oneMore).error()).isEqualTo(QUOTA_EXCEEDED);
@@ -447,7 +515,8 @@ class QuotaTest {
     Op oneMore = create("/q/5/499/n-", SEQUENTIAL);
     assertThat(client.outcomes(oneMore, oneMore)).containsExactly(OK, QUOTA_EXCEEDED);
 
-    other.must(set(LIMITS, "countHardLimit=5"));
+    assertThat(other.outcomes(set(LIMITS, "countHardLimit=5"))).containsExactly(NO_AUTH);
+    client.must(set(LIMITS, "countHardLimit=5"));
 
     assertThat(client.call(oneMore).error()).isEqualTo(QUOTA_EXCEEDED);
   }

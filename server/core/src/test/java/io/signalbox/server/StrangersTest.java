@@ -14,17 +14,23 @@ import com.sun.management.ThreadMXBean;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.OpCode;
 import io.signalbox.server.auth.ZooKeeperPasswords;
+import io.signalbox.server.inspect.Inspector;
+import io.signalbox.server.report.Load;
 import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.wireclient.Op;
 import java.lang.management.ManagementFactory;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.proto.CreateRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No client can take another's session, rights or share of a server. */
@@ -60,7 +66,6 @@ class StrangersTest extends WithOperator {
   }
 
   @Test
-  @ExpectedToFail("Each step walks the subtree anew.")
   void aRefusedMultiOfHardLimitsWalksTheirSubtreeOnce() {
     client.must(create("/d", PERSISTENT));
     client.must(Client.times(2100, i -> create("/d/" + i, PERSISTENT)));
@@ -72,8 +77,46 @@ class StrangersTest extends WithOperator {
   }
 
   @Test
-  @ExpectedToFail("An imported session's password follows from its id for good.")
   void anImportedSessionThatHasResumedCannotBeTakenByItsId() {
+    Client owner = ownerOfAnImportedSession();
+    Client stranger = owner.sameSession(0);
+    owner.connect(0);
+    assertThat(owner.connect(0)).as("with its new password").isTrue();
+
+    assertThat(stranger.connect(0)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 5", "false, 13"})
+  void norOneThatStaysOnItsFirstConnection(boolean pings, int seconds) {
+    Client owner = ownerOfAnImportedSession();
+    Client stranger = owner.sameSession(0);
+    owner.pinging = pings;
+    owner.connect(0);
+    for (int i = 0; i < seconds; i++) {
+      owner.must(set("/lock", "held"));
+      rig.runFor(ofSeconds(1));
+    }
+
+    assertThat(stranger.connect(0)).isFalse();
+    assertThat(owner.connect(0)).isTrue();
+  }
+
+  @Test
+  void butItsOwnerResumesThoughTheFirstAnswersWereLost() {
+    Client owner = ownerOfAnImportedSession();
+    for (int i = 0; i < 2; i++) {
+      Client unanswered = owner.sameSession(0);
+      unanswered.connect(0);
+      unanswered.send(exists("/lock", false));
+      rig.runFor(ofSeconds(4));
+    }
+
+    assertThat(owner.connect(0)).isTrue();
+    owner.must(exists("/lock", false));
+  }
+
+  private Client ownerOfAnImportedSession() {
     client.must(create("/lock", EPHEMERAL));
     Copy copy = new Copy(rig).finish();
     byte[] derived = ZooKeeperPasswords.of(client.session);
@@ -83,19 +126,12 @@ class StrangersTest extends WithOperator {
     Rig imported = rig.neighbour();
     copy.load(imported).join();
     Client owner = new Client(imported, 10_000);
-    Client stranger = new Client(imported, 10_000);
-    for (Client each : List.of(owner, stranger)) {
-      each.session = client.session;
-      each.password = derived;
-    }
-    owner.connect(0);
-    assertThat(owner.connect(0)).as("with its new password").isTrue();
-
-    assertThat(stranger.connect(0)).isFalse();
+    owner.session = client.session;
+    owner.password = derived;
+    return owner;
   }
 
   @Test
-  @ExpectedToFail("A limit goes by the user's name, whatever the password.")
   void aWrongPasswordDoesNotUseUpAUsersLimit() {
     client.must(Client.auth("digest", "ann:right"));
     limit(user("digest:ann"), 0, 0, 0, 2);
@@ -110,7 +146,33 @@ class StrangersTest extends WithOperator {
   }
 
   @Test
-  @ExpectedToFail("A server does not read so far ahead.")
+  void norDoesOneAheadOfTheRightOneGainASeat() {
+    limit(user("ann"), 0, 0, 0, 1);
+    client.must(Client.auth("digest", "ann:right"), exists("/", false));
+    Client second = rig.connect(1);
+    second.must(Client.auth("digest", "ann:wrong"), exists("/", false));
+    second.send(Client.auth("digest", "ann:right"));
+    int read = second.send(exists("/", false));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(second.hasReply(read)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("A rate goes by the user's name, whatever the password.")
+  void norHerRate() {
+    client.must(Client.auth("digest", "ann:right"));
+    limit(user("digest:ann"), 10, 0, 0, 0);
+    Client stranger = rig.connect(0);
+    stranger.must(Client.auth("digest", "ann:wrong"));
+    stranger.call(multi(Client.times(1000, _ -> delete("/none"))));
+    int write = client.send(create("/mine", PERSISTENT));
+    rig.runFor(ofSeconds(1));
+
+    assertThat(client.hasReply(write)).isTrue();
+  }
+
+  @Test
   void aReleaseBehindThousandsOfLimitedCallsFreesTheLock() {
     client.must(create("/team", PERSISTENT), create("/lock", EPHEMERAL));
     limit(path("/team"), 1, 0, 0, 0);
@@ -122,7 +184,6 @@ class StrangersTest extends WithOperator {
   }
 
   @Test
-  @ExpectedToFail("Writers that do not see each other each find room.")
   void concurrentWritersDoNotPassAHardQuota() {
     client.must(create("/q", PERSISTENT));
     client.must(QuotaTest.quotaOn("/q", "countHardLimit=300"));
@@ -136,6 +197,26 @@ class StrangersTest extends WithOperator {
     rig.runFor(ofSeconds(5));
 
     assertThat(client.call(exists("/q", false)).stat().getNumChildren()).isLessThan(300);
+  }
+
+  @Test
+  void metricsNameNoPathThatAStrangerCouldNotFind() {
+    client.must(create("/a", PERSISTENT), create("/a/b", PERSISTENT), create("/a/b/c", PERSISTENT));
+    client.must(AclTest.AS_ANN, Client.setAcl("/a/b", AclTest.ANN_ALL));
+    var inspector =
+        new Inspector(
+            rig.clientLoop,
+            rig.store.connect(rig.clientLoop),
+            rig.network.host("operator"),
+            () -> Instant.EPOCH,
+            List.of());
+    var shown =
+        inspector
+            .disclosure()
+            .withoutHiddenNames(Map.of("/a/b/c", Load.NONE, "/zookeeper", Load.NONE));
+    rig.await(shown::isDone);
+
+    assertThat(shown.join()).containsOnlyKeys("/a", "/zookeeper");
   }
 
   private long bytesAllocatedToRefuse(Op request) {

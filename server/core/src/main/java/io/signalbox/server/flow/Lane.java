@@ -28,6 +28,8 @@ public enum Lane {
 
   /** Pages of logs. */
   PAGES(8, 4096),
+  /** A step through a quota's subtree. */
+  SUBTREES(1, 1),
 
   /** What pipelines of writes {@linkplain Scheduler#borrow borrow} to read large nodes. */
   LOANS(2, Integer.MAX_VALUE),
@@ -76,7 +78,7 @@ public enum Lane {
   }
 
   boolean isForLargeRequests() {
-    return !hasDeadline() && this != UPKEEP && this != PAGES;
+    return !hasDeadline() && this != UPKEEP && this != PAGES && this != SUBTREES;
   }
 
   long shareBytes(long budgetBytes) {

@@ -37,7 +37,7 @@ public record Quota(String path, Usage soft, Usage hard) {
   }
 
   /** Whether a change grows something that has a hard limit. Any other is allowed unseen. */
-  boolean restricts(Usage change) {
+  public boolean restricts(Usage change) {
     return (change.nodes() > 0 && hard.nodes() != UNLIMITED)
         || (change.bytes() > 0 && hard.bytes() != UNLIMITED);
   }

@@ -61,12 +61,13 @@ public final class QuotaCache {
    * tells whether that needs a fresh version.
    */
   public boolean wantUsage(String path, ReadView view) {
-    // Who may set a limit depends on ACLs that are read without conflicts.
+    // The number of quotas is read without conflicts.
     boolean needsFreshVersion = Quotas.limitedBy(path).isPresent();
     for (Quota quota : index.over(path)) {
       if (quota.isHard()) {
         needsFreshVersion = true;
         tables.quotas().wantUsage(quota.path(), view);
+        view.wantNode(Quotas.limitsNodeOf(quota.path()));
       }
     }
     return needsFreshVersion;

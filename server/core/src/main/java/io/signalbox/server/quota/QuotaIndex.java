@@ -32,7 +32,7 @@ public final class QuotaIndex {
   }
 
   /** The path and its ancestors, less the root and those that are longer than so much. */
-  static List<String> pathsOver(String path, int maxChars) {
+  public static List<String> pathsOver(String path, int maxChars) {
     List<String> paths = new ArrayList<>();
     for (int end = 2; end <= Math.min(path.length(), maxChars); end++) {
       if (end == path.length() || path.charAt(end) == '/') {

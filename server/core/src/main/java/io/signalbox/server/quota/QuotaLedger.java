@@ -2,43 +2,51 @@ package io.signalbox.server.quota;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.signalbox.server.schema.Hashes;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.RoomClaim;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.Usage;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one transaction does to the usage of quotas, and whether their hard limits allow it.
  *
  * <p>A write under no quota reads and writes nothing more. One under a quota adds to its counters.
- * Only one that grows what has a hard limit reads them too, and it does not conflict on them. So it
- * sees every write that was acknowledged before it began, and writes that are under way together
- * can pass a limit together, as they can in ZooKeeper.
+ * Only one that grows what has a hard limit reads them too. It does not conflict on them, but makes
+ * a {@link RoomClaim}.
  *
  * <p>That takes a fresh read version. A transaction at an older one may not know of a quota that
  * has just been set, so it conflicts on the limits and the usage that it went by. Its next attempt
  * is fresh, and so no client can starve it by changing quotas.
  */
 public final class QuotaLedger {
-  /** Steps in which one transaction counts the subtrees of new quotas: 500 nodes, or 4 levels. */
+  /**
+   * Steps in which one transaction counts subtrees that have had no survey: 500 nodes, or 4 levels.
+   */
   private static final int MAX_COUNTING_STEPS = 9;
 
   private final ReadView view;
   private final QuotaCache cache;
   private final Quotas table;
 
-  /** By the path of the quota. Like the two sets, it is immutable while it is empty. */
+  /** By the path of the quota. Like all below, it is immutable while it is empty. */
   private Map<String, Usage> changes = Map.of();
+
+  /** The most by which it has grown each quota that has a hard limit, at any of its zxids. */
+  private Map<Quota, Usage> peaks = Map.of();
+
+  /** What was found in the subtrees on which it may set new quotas. */
+  private Map<String, Usage> surveyed = Map.of();
 
   /** The paths of the quotas whose usage decided something. */
   private Set<String> consulted = Set.of();
@@ -51,6 +59,7 @@ public final class QuotaLedger {
   private String lastPath = "";
   private int newQuotas;
   private int countingSteps;
+  private boolean claimsAllRoom;
 
   public QuotaLedger(ReadView view, QuotaCache cache) {
     this.view = view;
@@ -73,26 +82,11 @@ public final class QuotaLedger {
     return false;
   }
 
-  /** The path on which the change of a node sets other hard limits than there were, if any. */
-  public static Optional<String> restrictedBy(String path, Node before, Node after) {
-    return Quotas.limitedBy(path)
-        .filter(
-            limited -> {
-              Quota quota = Quota.of(limited, after);
-              return quota.isHard()
-                  && !(before.exists() && Quota.of(limited, before).hard().equals(quota.hard()));
-            });
-  }
-
-  /** The path on which a node with this data would set a hard limit, for any string at all. */
-  public static Optional<String> hardLimitedBy(String path, byte @Nullable [] data) {
-    return Quotas.limitedBy(path)
-        .filter(limited -> limited.length() <= Quotas.MAX_PATH_CHARS && Paths.isValid(limited))
-        .filter(
-            limited ->
-                data != null
-                    && data.length <= Quotas.MAX_LIMITS_BYTES
-                    && Quota.parse(limited, new String(data, UTF_8)).isHard());
+  /** Whether the change of a quota's node sets hard limits, other than there were. */
+  public static boolean changesHardLimits(String limited, Node before, Node after) {
+    Quota quota = Quota.of(limited, after);
+    return quota.isHard()
+        && !(before.exists() && Quota.of(limited, before).hard().equals(quota.hard()));
   }
 
   /** Whether such a change lowers a hard limit, or sets one where there was none. */
@@ -102,19 +96,38 @@ public final class QuotaLedger {
     return now.nodes() < then.nodes() || now.bytes() < then.bytes();
   }
 
-  /** Counts the change from one state of a path to another, or with the two swapped undoes it. */
-  public void note(String path, Node before, Node after) {
+  /**
+   * Counts the change from one state of a path to another, or with the two swapped undoes it. Tells
+   * whether any quota counts it.
+   */
+  public boolean note(String path, Node before, Node after) {
     if (before.exists() && after.exists() && before.content() == after.content()) {
-      return;
+      return false;
     }
     if (before.exists() != after.exists() && Quotas.limitedBy(path).isPresent()) {
       newQuotas += after.exists() ? 1 : -1;
     }
-    for (Quota quota : over(path)) {
+    List<Quota> counting = over(path);
+    for (Quota quota : counting) {
       changes = changes.isEmpty() ? new LinkedHashMap<>() : changes;
-      changes.merge(quota.path(), Usage.of(after).minus(Usage.of(before)), Usage::plus);
+      Usage sum = changes.merge(quota.path(), Usage.of(after).minus(Usage.of(before)), Usage::plus);
+      if (quota.restricts(sum)) {
+        peaks = peaks.isEmpty() ? new LinkedHashMap<>() : peaks;
+        peaks.merge(quota, sum, Usage::max);
+      }
       lastPath = path;
     }
+    return !counting.isEmpty();
+  }
+
+  public void noteSurveyed(String subtree, Usage usage) {
+    surveyed = surveyed.isEmpty() ? new HashMap<>() : surveyed;
+    surveyed.put(subtree, usage);
+  }
+
+  /** Once it is finished: whether it conflicts with every other that grows one of its quotas. */
+  public boolean claimsAllRoom() {
+    return claimsAllRoom;
   }
 
   /** The node as a reader sees it: a quota's {@code zookeeper_stats} has the usage as its data. */
@@ -133,33 +146,30 @@ public final class QuotaLedger {
   }
 
   /**
-   * If a node that has just been written sets a new quota, starts its counters at what is there. A
-   * large subtree is counted only in part, and the rest is left to the recount. It may miss.
+   * Starts the counters of a quota whose node has just been written at what is there. Without a
+   * survey, a large subtree is counted only in part, and the rest is left to the recount. It may
+   * miss.
    *
-   * @param changeUnder what this transaction does to a subtree, which the read view lacks
+   * @param ownChange what this transaction does to the subtree
    */
-  public void startIfNew(
-      String path,
-      Node before,
-      Node after,
-      Function<String, Usage> changeUnder,
-      TransactionBuilder into) {
-    if (after.exists()
-        && !before.isSameNodeAs(after)
-        && Quotas.limitedBy(path).orElse(null) instanceof String limited) {
+  public void start(String limited, Usage ownChange, TransactionBuilder into) {
+    Usage found = surveyed.get(limited);
+    if (found == null) {
       SubtreeCount count = new SubtreeCount(limited);
       while (!count.isDone() && countingSteps < MAX_COUNTING_STEPS && count.step(view)) {
         countingSteps++;
       }
-      // If it replaces another, the changes that were noted are added to it in any case.
-      Usage unnoted = changeUnder.apply(limited).minus(changes.getOrDefault(limited, Usage.ZERO));
-      table.add(limited, count.total().plus(unnoted), 0, into);
+      found = count.total();
     }
+    // If it replaces another, the changes that were noted are added to it in any case.
+    table.add(
+        limited, found.plus(ownChange).minus(changes.getOrDefault(limited, Usage.ZERO)), 0, into);
   }
 
   public void finish(TransactionBuilder into) {
     if (!changes.isEmpty()) {
       changes.forEach((path, change) -> table.add(path, change, lastPath.hashCode(), into));
+      peaks.forEach((quota, growth) -> claim(quota, growth, into));
     }
     if (topLevel != null) {
       table.dependOnLimits(topLevel, into);
@@ -167,6 +177,23 @@ public final class QuotaLedger {
     if (!view.isFresh() && otherTopLevels.size() + consulted.size() > 0) {
       otherTopLevels.forEach(other -> table.dependOnLimits(other, into));
       consulted.forEach(path -> table.dependOnUsage(path, into));
+    }
+  }
+
+  private void claim(Quota quota, Usage growth, TransactionBuilder into) {
+    Usage used = table.usage(quota.path(), view);
+    long seed = Hashes.mix(lastPath.hashCode()) + view.version();
+    if (quota.restricts(new Usage(growth.nodes(), 0))) {
+      var claim =
+          new RoomClaim(
+              "nodes " + quota.path(), quota.hard().nodes(), used.nodes(), growth.nodes());
+      claimsAllRoom |= claim.make(seed, into);
+    }
+    if (quota.restricts(new Usage(0, growth.bytes()))) {
+      var claim =
+          new RoomClaim(
+              "bytes " + quota.path(), quota.hard().bytes(), used.bytes(), growth.bytes());
+      claimsAllRoom |= claim.make(seed, into);
     }
   }
 

@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 
 /**
  * Adds up a subtree's {@link Usage}, in steps that each read a bounded amount. It goes depth first,
@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  */
 public final class SubtreeCount {
   /** Nodes in one step. Each may bring 16 kB. */
-  private static final int STEP_WEIGHT = 128;
+  public static final int STEP_WEIGHT = 128;
 
   private sealed interface Task {}
 
@@ -25,27 +25,17 @@ public final class SubtreeCount {
   private record Listing(String path, String afterName, int limit) implements Task {}
 
   private final Deque<Task> tasks = new ArrayDeque<>();
-  private final Predicate<Node> isCounted;
-  private final int stepWeight;
+  private final Consumer<Node> visitor;
+
   private Usage total = Usage.ZERO;
 
   public SubtreeCount(String path) {
-    this(path, _ -> true);
+    this(path, _ -> {});
   }
 
-  /** One that counts only some of the nodes. */
-  public SubtreeCount(String path, Predicate<Node> isCounted) {
-    this(path, isCounted, STEP_WEIGHT);
-  }
-
-  /** One that reads so many nodes in a step. */
-  public SubtreeCount(String path, int stepWeight) {
-    this(path, _ -> true, stepWeight);
-  }
-
-  private SubtreeCount(String path, Predicate<Node> isCounted, int stepWeight) {
-    this.stepWeight = stepWeight;
-    this.isCounted = isCounted;
+  /** One that shows each node to a visitor, perhaps more than once. */
+  public SubtreeCount(String path, Consumer<Node> visitor) {
+    this.visitor = visitor;
     tasks.add(new Visit(path));
   }
 
@@ -60,6 +50,11 @@ public final class SubtreeCount {
 
   /** Takes the next step and says so, unless the read view misses: then nothing has changed. */
   public boolean step(ReadView view) {
+    return step(view, STEP_WEIGHT);
+  }
+
+  /** The same for a step of so many nodes. */
+  public boolean step(ReadView view, int stepWeight) {
     Nodes nodes = view.tables().nodes();
     long misses = view.misses();
     List<Task> found = new ArrayList<>();
@@ -70,7 +65,10 @@ public final class SubtreeCount {
       switch (next.next()) {
         case Visit(String path) -> {
           Node node = view.get(nodes.node(path));
-          sum = node.exists() && isCounted.test(node) ? sum.plus(Usage.of(node)) : sum;
+          if (node.exists()) {
+            visitor.accept(node);
+          }
+          sum = sum.plus(Usage.of(node));
           weight++;
           if (node.exists() && node.children().count() > 0) {
             // One more than there are, so that a short page shows the end.

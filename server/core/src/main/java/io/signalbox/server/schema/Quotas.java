@@ -58,6 +58,11 @@ public final class Quotas {
     return subject(nodePath, LIMITS);
   }
 
+  /** The node that holds the limits on this path. */
+  public static String limitsNodeOf(String path) {
+    return TREE + path + LIMITS;
+  }
+
   /** The path whose usage this node shows. Any other node gives nothing. */
   public static Optional<String> reportedBy(String nodePath) {
     return subject(nodePath, STATS);

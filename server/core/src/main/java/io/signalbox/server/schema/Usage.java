@@ -15,4 +15,8 @@ public record Usage(long nodes, long bytes) {
   public Usage minus(Usage other) {
     return new Usage(nodes - other.nodes, bytes - other.bytes);
   }
+
+  public Usage max(Usage other) {
+    return new Usage(Math.max(nodes, other.nodes), Math.max(bytes, other.bytes));
+  }
 }

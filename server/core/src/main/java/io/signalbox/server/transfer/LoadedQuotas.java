@@ -93,7 +93,7 @@ public final class LoadedQuotas {
     void next() {
       if (paths.hasNext()) {
         String path = paths.next();
-        walk(path, new SubtreeCount(path, STEP_NODES), 0);
+        walk(path, new SubtreeCount(path), 0);
       } else {
         done.run();
       }
@@ -107,7 +107,7 @@ public final class LoadedQuotas {
         errors.remove(path);
         next();
       } else {
-        access.look(count::step, _ -> walk(path, count, steps + 1));
+        access.look(view -> count.step(view, STEP_NODES), _ -> walk(path, count, steps + 1));
       }
     }
   }

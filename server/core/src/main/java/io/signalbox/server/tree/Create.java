@@ -24,7 +24,7 @@ record Create(Request.Create request, String parentPath) implements Operation {
 
   @Override
   public void prefetch(Wants wants) {
-    wants.room(request.path(), request.data());
+    wants.room(request.path());
     if (request.isSequential()) {
       wants.numbered(parentPath, request.path());
     } else {

@@ -28,6 +28,9 @@ final class Entry extends Chain.Link<Entry> {
 
   boolean wasSet;
 
+  /** Whether a quota has counted a change of its data. */
+  boolean isCounted;
+
   /** Once the transaction has committed: how often others set the node after it was read. */
   int missedSets;
 

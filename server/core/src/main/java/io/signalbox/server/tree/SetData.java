@@ -18,7 +18,7 @@ import io.signalbox.server.schema.Nodes.Aspect;
 record SetData(Request.SetData request) implements Operation {
   @Override
   public void prefetch(Wants wants) {
-    wants.room(request.path(), request.data());
+    wants.room(request.path());
     wants.change(request.path(), EventType.DATA_CHANGED);
   }
 

@@ -8,8 +8,11 @@ import io.signalbox.protocol.EventType;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.quota.GrowthSampler;
+import io.signalbox.server.quota.Quota;
+import io.signalbox.server.quota.QuotaIndex;
 import io.signalbox.server.quota.QuotaLedger;
 import io.signalbox.server.quota.Reserve;
+import io.signalbox.server.quota.Surveys;
 import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.BatchId;
 import io.signalbox.server.schema.Chain;
@@ -32,6 +35,7 @@ import io.signalbox.server.schema.WatchTables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -86,6 +90,9 @@ public final class TreeTransaction extends Tree {
 
   /** Null unless it deletes nodes for no client. */
   private @Nullable AclRaces aclRaces;
+
+  /** Null unless a client's request may set a quota. */
+  private @Nullable Surveys surveys;
 
   /**
    * @param registrations must have reached the read view's version
@@ -208,7 +215,7 @@ public final class TreeTransaction extends Tree {
       }
       isReserved |= entry.isReserved;
     }
-    return isReserved;
+    return isReserved && !quotas.claimsAllRoom();
   }
 
   /**
@@ -278,6 +285,37 @@ public final class TreeTransaction extends Tree {
     return quotas.refuses(path, before, node) ? ErrorCode.QUOTA_EXCEEDED : ErrorCode.OK;
   }
 
+  /** The quotas on the path and above it, as they were some seconds ago at worst. */
+  public List<Quota> likelyQuotasOver(String path) {
+    return wants.quotas.latest().over(path);
+  }
+
+  /** Call it before any request that may set a quota. */
+  public void goBy(Surveys ofRequest) {
+    surveys = ofRequest;
+  }
+
+  /** A new quota on the subtree starts from it. */
+  Surveys.Survey surveyOf(String subtree) {
+    Surveys.Survey survey = requireNonNull(surveys).of(subtree);
+    quotas.noteSurveyed(subtree, survey.usage());
+    return survey;
+  }
+
+  /** Tells whether the request would change anything, and takes that back. It may miss. */
+  public boolean rehearse(Operation request, Caller caller) {
+    int changes = changeCount();
+    nextSlot(caller);
+    keepUndoLog();
+    request.apply(this, caller);
+    boolean hasChanged = changeCount() > changes;
+    if (undoLog != null) {
+      rollBack();
+    }
+    slots--;
+    return hasChanged;
+  }
+
   /** Makes it append its changes to the change stream. */
   public void recordChanges() {
     recorder = new ChangeRecorder(nowMillis);
@@ -329,8 +367,13 @@ public final class TreeTransaction extends Tree {
     int others = builder.mutationCount();
     boolean growsBesidesNodes = builder.grows();
     Nodes nodes = tables().nodes();
+    boolean concernsQuotas = false;
     for (Entry entry = entries.first(); entry != null && builder.fits(); entry = entry.next()) {
       String path = entry.path();
+      // A quota counts from the old length. But sets must not keep a cleanup from its node.
+      if (entry.isCounted && entry.stored.exists() && (aclRaces == null || !shareAll)) {
+        entry.used |= Aspect.CONTENT.bit();
+      }
       if (!entry.wasVacant() || entry.uses(Aspect.EVERYTHING)) {
         nodes.dependOn(entry.key, entry.used, builder);
       }
@@ -345,15 +388,16 @@ public final class TreeTransaction extends Tree {
       if (entry.node != entry.stored) {
         resizedBytes += Math.abs(Nodes.growthBytes(path, entry.stored, entry.node));
       }
-      if (path.startsWith(Quotas.TREE)) {
-        quotas.startIfNew(path, entry.stored, entry.node, this::changeUnder, builder);
-      }
+      concernsQuotas |= path.startsWith(Quotas.TREE);
       if (!entry.keepsAcl() && entry.stored.children().deleted() > 0) {
         fanOut.takeOut(entry.stored.identity().acl());
       }
     }
     if (!builder.fits()) {
       return builder;
+    }
+    if (concernsQuotas) {
+      startNewQuotas();
     }
     quotas.finish(builder);
     if (reserve != null && !growsBesidesNodes) {
@@ -474,21 +518,27 @@ public final class TreeTransaction extends Tree {
     return entry;
   }
 
-  private Usage changeUnder(String path) {
-    Usage sum = Usage.ZERO;
+  private void startNewQuotas() {
+    Map<String, Usage> ownChanges = new LinkedHashMap<>();
     for (Entry entry = entries.first(); entry != null; entry = entry.next()) {
-      if (Paths.isAtOrUnder(entry.path(), path)) {
-        sum = sum.plus(Usage.of(entry.node)).minus(Usage.of(entry.stored));
+      if (entry.node.exists() && !entry.stored.isSameNodeAs(entry.node)) {
+        Quotas.limitedBy(entry.path()).ifPresent(path -> ownChanges.put(path, Usage.ZERO));
       }
     }
-    return sum;
+    for (Entry entry = entries.first(); entry != null; entry = entry.next()) {
+      Usage change = Usage.of(entry.node).minus(Usage.of(entry.stored));
+      for (String above : QuotaIndex.pathsOver(entry.path(), Quotas.MAX_PATH_CHARS)) {
+        ownChanges.computeIfPresent(above, (_, sum) -> sum.plus(change));
+      }
+    }
+    ownChanges.forEach((path, change) -> quotas.start(path, change, builder));
   }
 
   private void put(Entry entry, Node node) {
     if (undoLog != null) {
       undoLog.add(new Undo(entry, entry.node, entry.wasSet));
     }
-    quotas.note(entry.path(), entry.node, node);
+    entry.isCounted |= quotas.note(entry.path(), entry.node, node);
     if (node.exists() && !node.sharesIdentityWith(entry.node)) {
       newAclBytes += node.identity().acl().length;
       if (newAclBytes > Limits.MAX_TRANSACTION_BYTES) {

@@ -113,9 +113,9 @@ public final class Wants {
   }
 
   /** The same, with all that a write which may grow the node is checked against. */
-  void room(String path, byte @Nullable [] data) {
+  void room(String path) {
     limits(path);
     needsFreshVersion |= quotas.wantUsage(path, view);
-    QuotaRights.want(view, path, data);
+    QuotaRights.want(view, path);
   }
 }

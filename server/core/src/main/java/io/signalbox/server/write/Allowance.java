@@ -45,8 +45,8 @@ final class Allowance {
   }
 
   /** What came whole under the allowance need not be weighed again. */
-  boolean hasBrought(Plan plan, ReadView view) {
-    return wasPrefetched && !view.hasHadPartialPage() && !plan.concernsQuotas();
+  boolean hasBrought(ReadView view) {
+    return wasPrefetched && !view.hasHadPartialPage();
   }
 
   /** It also prefetches what there is room for. */

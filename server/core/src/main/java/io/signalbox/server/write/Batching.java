@@ -26,6 +26,7 @@ import java.util.List;
  *       #endsBefore of large data or of usage, or in a full store}, or {@linkplain
  *       #endsBeforeUnearned amid refusals}.
  *   <li>It ends before a call that {@linkplain #endsBeforeSecondOwner needs a second owner}.
+ *   <li>A call that {@linkplain #changesQuota changes a quota} goes alone.
  *   <li>Its {@linkplain #firstAlone first call goes alone} if the whole has been refused.
  * </ul>
  */
@@ -141,6 +142,15 @@ public final class Batching {
    */
   static boolean endsBeforeUnearned(Call call, int replyBytes) {
     return call.request() instanceof Request.Read && replyBytes > MAX_UNEARNED_REPLY_BYTES;
+  }
+
+  /** Such a call's survey must see the calls before it, and its limit must judge those after. */
+  static boolean changesQuota(Request request) {
+    return switch (request) {
+      case Request.Step step -> Quotas.limitedBy(step.path()).isPresent();
+      case Request.Multi multi -> multi.steps().stream().anyMatch(Batching::changesQuota);
+      default -> false;
+    };
   }
 
   /** Whether a batch ends before a read of a node that others have written since the version. */

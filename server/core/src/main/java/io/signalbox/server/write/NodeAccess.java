@@ -7,6 +7,7 @@ import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.Usage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -105,7 +106,7 @@ record NodeAccess(int call, String path, Role role, int version) {
     return !written.isEmpty() && later.stream().anyMatch(access -> written.contains(access.path));
   }
 
-  /** Whether they may set a hard limit, which reads the nodes that it covers round by round. */
+  /** Whether they may set a quota, which reads all the nodes that it covers. */
   static boolean concernQuotas(List<NodeAccess> accesses) {
     for (int i = 0; i < accesses.size(); i++) {
       if (accesses.get(i).path.startsWith(Quotas.TREE)) {
@@ -140,6 +141,15 @@ record NodeAccess(int call, String path, Role role, int version) {
       }
     }
     return "";
+  }
+
+  /** What it may add to a quota, in the least amounts. */
+  Usage possibleGrowth() {
+    return switch (role) {
+      case ADDS_CHILD, NUMBERS_CHILD -> new Usage(1, 1);
+      case WHOLE, DATA -> new Usage(0, 1);
+      case REMOVES, REMOVES_CHILD, READS -> Usage.ZERO;
+    };
   }
 
   /** Whether it must go where the mark says. */

@@ -91,6 +91,6 @@ record Plan(
 
   /** Whether it belongs on the bulk loop. */
   boolean isHeavy(ServerTuning tuning) {
-    return accesses.size() > tuning.lightAccesses() || isWideMulti();
+    return accesses.size() > tuning.lightAccesses() || isWideMulti() || concernsQuotas;
   }
 }

@@ -99,8 +99,11 @@ public final class Router {
    */
   public boolean canPipeline(List<Call> ahead, List<Call> calls) {
     List<NodeAccess> accesses = NodeAccess.of(calls);
+    List<NodeAccess> earlier = NodeAccess.of(ahead);
     return guessRoute(accesses) instanceof Route.Anywhere
-        && !NodeAccess.collide(NodeAccess.of(ahead), accesses);
+        && !NodeAccess.collide(earlier, accesses)
+        && !NodeAccess.concernQuotas(earlier)
+        && !NodeAccess.concernQuotas(accesses);
   }
 
   /**

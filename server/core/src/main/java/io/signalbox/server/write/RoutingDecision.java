@@ -1,10 +1,12 @@
 package io.signalbox.server.write;
 
+import io.signalbox.server.quota.Quota;
 import io.signalbox.server.schema.Chain;
 import io.signalbox.server.schema.ClusterView;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Node.ContentionMark;
 import io.signalbox.server.schema.Paths;
+import io.signalbox.server.schema.Quotas;
 import io.signalbox.server.tree.TreeTransaction;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A mark follows each abort, and for two kinds of request that never ends. A wide multi meets a
  * new rival at each attempt, so once colocation has not been enough it marks all its nodes. And a
  * node that keeps being deleted loses its mark, so whoever loses to that marks its parent.
+ *
+ * <p>Writers can also meet at a quota's room, with no node in common. They mark the node that holds
+ * its limits, and all who may grow what it limits honour that.
  *
  * @param calls how many of the batch's calls go together
  * @param route where they may run
@@ -102,6 +107,7 @@ record RoutingDecision(
         continue;
       }
       ContentionMark mark = node.liveMark(clusterView);
+      List<Quota> quotas = txn.likelyQuotasOver(access.path());
       boolean newAcl = false;
       boolean disturbed = false;
       // A node that is new may be gone again before it can be marked.
@@ -111,16 +117,30 @@ record RoutingDecision(
                 && access.role() == NodeAccess.Role.NUMBERS_CHILD
                 && history.conflicts() < CONFLICTS_TO_MARK_SEQUENCE;
         newAcl = history.hasNewAcl(access.path(), node);
-        disturbed = newAcl || (!isChance && access.wasDisturbed(node, abortedVersion));
+        // Under a quota even a set of any version depends on the data.
+        boolean newLength =
+            !quotas.isEmpty()
+                && access.role().concernsData()
+                && node.content().mzxid() > abortedVersion;
+        disturbed = newAcl || newLength || (!isChance && access.wasDisturbed(node, abortedVersion));
       }
       metRival |= disturbed;
       if (disturbed || (mark != null && access.honours(mark))) {
-        boolean isSecond = needed != null && needed.find(access.path()) == null;
-        if (isSecond && Batching.endsBeforeSecondOwner(batch, access.call())) {
+        if (endsBefore(access, access.path(), needed, batch)) {
           return of(metOthers, access.call(), needed, clusterView);
         }
         needed = needed == null ? new Chain<>() : needed;
         need(access.path(), node, newAcl || (disturbed && access.role().concernsData()), needed);
+      }
+      for (int q = 0; q < quotas.size(); q++) {
+        if (contendedLimits(quotas.get(q), access, history, clusterView, txn)
+            instanceof String limits) {
+          if (endsBefore(access, limits, needed, batch)) {
+            return of(metOthers, access.call(), needed, clusterView);
+          }
+          needed = needed == null ? new Chain<>() : needed;
+          need(limits, txn.stored(limits), false, needed);
+        }
       }
     }
     if (history != null && batch.calls().size() == 1 && abortedVersion != History.NEVER_ABORTED) {
@@ -137,6 +157,31 @@ record RoutingDecision(
     return needed == null || needed.size() == 0
         ? ANYWHERE
         : of(metOthers, batch.calls().size(), needed, clusterView);
+  }
+
+  private static boolean endsBefore(
+      NodeAccess access, String path, @Nullable Chain<Need> needed, WriteBatch batch) {
+    return needed != null
+        && needed.find(path) == null
+        && Batching.endsBeforeSecondOwner(batch, access.call());
+  }
+
+  /**
+   * The path of the quota's node, if the access must go by its mark. No node shows who lost there.
+   */
+  private static @Nullable String contendedLimits(
+      Quota quota,
+      NodeAccess access,
+      @Nullable History history,
+      ClusterView clusterView,
+      TreeTransaction txn) {
+    if (!quota.restricts(access.possibleGrowth())) {
+      return null;
+    }
+    String path = Quotas.limitsNodeOf(quota.path());
+    Node limits = txn.stored(path);
+    boolean keepsLosing = history != null && history.conflicts() >= CONFLICTS_TO_MARK_PARENT;
+    return limits.exists() && (keepsLosing || limits.liveMark(clusterView) != null) ? path : null;
   }
 
   /** Only the nearest ancestor that has stayed shows that a node has come and gone. */

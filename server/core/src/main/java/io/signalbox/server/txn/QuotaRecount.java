@@ -1,15 +1,11 @@
-package io.signalbox.server.maintenance;
+package io.signalbox.server.txn;
 
 import io.signalbox.runtime.Invariant;
 import io.signalbox.server.quota.SubtreeCount;
 import io.signalbox.server.schema.Quotas;
-import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Usage;
 import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.tree.Wants;
-import io.signalbox.server.txn.ReadRunner;
-import io.signalbox.server.txn.StoreContext;
-import io.signalbox.server.txn.UnitOfWork;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * newer ones, and may be off by what changed meanwhile. It is used only if the counters stood
  * still, or if the quota has had no count at all.
  */
-final class QuotaRecount implements UnitOfWork {
+public final class QuotaRecount implements UnitOfWork {
   private record Start(long version, Quotas.Baseline baseline, Usage counters) {}
 
   private final StoreContext context;
@@ -35,7 +31,7 @@ final class QuotaRecount implements UnitOfWork {
   private @Nullable Usage error;
 
   /** The count is given once any correction has been made. */
-  QuotaRecount(StoreContext context, String path, Consumer<Usage> counted) {
+  public QuotaRecount(StoreContext context, String path, Consumer<Usage> counted) {
     this.context = context;
     this.table = context.tables().quotas();
     this.path = path;
@@ -43,7 +39,16 @@ final class QuotaRecount implements UnitOfWork {
     this.count = new SubtreeCount(path);
   }
 
-  void start() {
+  public void start() {
+    start(true);
+  }
+
+  /** Only for a quota that is there, and has had no count since it was set. */
+  public void startUnlessCounted() {
+    start(false);
+  }
+
+  private void start(boolean inAnyCase) {
     context
         .readRunner()
         .read(
@@ -52,31 +57,18 @@ final class QuotaRecount implements UnitOfWork {
             at -> new Start(at.version(), at.get(table.baseline(path)), table.usage(path, at)),
             found -> {
               start = found;
-              walkAt(found.version);
+              if (inAnyCase
+                  || (found.baseline.versionstamp() != 0 && !found.baseline.isCounted())) {
+                new PacedCount(context, count, _ -> true, this::walked).start(found.version);
+              } else {
+                counted.accept(found.counters);
+              }
             });
   }
 
-  /** Each step has a read view of its own, since a read view keeps all that it has read. */
-  private void walkAt(long atVersion) {
-    version = atVersion;
-    if (count.isDone()) {
-      context.readRunner().read(version, () -> true, at -> table.usage(path, at), this::conclude);
-    } else {
-      step(new ReadView(context.store(), context.tables(), version));
-    }
-  }
-
-  private void step(ReadView view) {
-    if (count.step(view)) {
-      walkAt(version);
-    } else {
-      view.load(
-          () -> step(view),
-          () ->
-              context
-                  .readRunner()
-                  .read(ReadRunner.FRESH, () -> true, ReadView::version, this::walkAt));
-    }
+  private void walked(long lastVersion) {
+    version = lastVersion;
+    context.readRunner().read(version, () -> true, at -> table.usage(path, at), this::conclude);
   }
 
   private void conclude(Usage countersNow) {
