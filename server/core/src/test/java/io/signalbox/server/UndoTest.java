@@ -415,6 +415,30 @@ class UndoTest {
   }
 
   @Test
+  void twoJobsWithoutDataDoNotShareTheirChildren() throws IOException {
+    worker.must(set(job(0), ""), create(job(0) + "/old", PERSISTENT));
+    before = archiving.catchUp();
+    culprit.must(delete(job(0) + "/old"));
+    deleteAll();
+    worker.must(create("/q", PERSISTENT), submit(""), create(job(0) + "/new", PERSISTENT));
+
+    run(undo("/q", culprits, false));
+
+    assertThat(children(job(0))).containsExactly("new");
+    assertThat(children("/q/" + children("/q").getLast())).containsExactly("old");
+  }
+
+  @Test
+  void aConsumedJobOverwritesNoNewOneThoughThatBeganWithItsData() {
+    worker.must(delete(job(0)), delete(job(1)), delete(job(2)), delete("/q"));
+    worker.must(create("/q", PERSISTENT), submit("job0"), submit("new"), set(job(0), "done"));
+
+    run(undo("/q", culprits, true));
+
+    assertThat(jobsIn("/q")).containsExactly("done", "new");
+  }
+
+  @Test
   void aCopyHasTheJobWhoseNamesakeWasConsumed() {
     deleteAll();
     worker.must(create("/q", PERSISTENT), submit("new"), delete(job(0)));

@@ -67,14 +67,14 @@ final class Namesakes {
   }
 
   /** Takes the next change, and gives the {@link #sourceOf source} of its node. */
-  Optional<String> follow(NodeChange change) {
+  Optional<String> follow(NodeChange change, Deletions deletions) {
     String path = change.path();
     Optional<String> before = sourceOf(path);
     switch (change.effect()) {
       case NodeChange.Created job -> {
         UndoNote.of(change.author()).formerNumber().ifPresent(number -> rename(number, path));
         if (change.author().kind() == Author.Kind.CLIENT && Paths.looksNumbered(path)) {
-          before.ifPresent(source -> noteCreate(source, path, job));
+          before.ifPresent(source -> noteCreate(source, path, job, deletions.fateOf(source)));
         }
         return sourceOf(path);
       }
@@ -146,15 +146,22 @@ final class Namesakes {
     return PutBack.raising(queue, original.highestAt(queue).counter() + count);
   }
 
-  private void noteCreate(String source, String path, NodeChange.Created job) {
+  private void noteCreate(String source, String path, NodeChange.Created job, Deletions.Fate fate) {
     if (original.nodes().get(Paths.parent(path)) instanceof PastNode queue
         && queue.identity().czxid() > zxid
         && SequentialName.of(path).number() == queue.numbers().counter() + offsetOf(queue)
-        && !Arrays.equals(requireNonNull(then.get(source)).data(), job.data().bytes())
-        && !laterData.getOrDefault(source, Set.of()).contains(checksum(job.data()))) {
+        && (fate != Deletions.Fate.SELECTED || !mayBeAgain(source, job))) {
       displaced.add(source);
       taken.put(Paths.parent(path), queue.numbers().counter() + 1);
     }
+  }
+
+  /** Empty data say nothing of a job whose parts are its children. */
+  private boolean mayBeAgain(String source, NodeChange.Created job) {
+    PastNode old = requireNonNull(then.get(source));
+    return (job.data().length() > 0 || old.state().children().count() == 0)
+        && (Arrays.equals(old.data(), job.data().bytes())
+            || laterData.getOrDefault(source, Set.of()).contains(checksum(job.data())));
   }
 
   private void rename(long formerNumber, String path) {

@@ -137,7 +137,7 @@ public final class UndoPlan {
   }
 
   void apply(NodeChange change) {
-    Optional<String> source = namesakes.follow(change);
+    Optional<String> source = namesakes.follow(change, deletions);
     if (source.isPresent()) {
       noteInOriginal(source.get(), change);
     } else if (isDeletion(change) && !hasBegun && Subtree.contains(request.path(), change.path())) {
