@@ -17,3 +17,8 @@
 **Cost.** One more read for the reaper, where a container's parent is one too.
 
 **Tests.** `ReapingTest.aContainerWhoseLastChildRanOutHasItsGrace`, `aChainDoesNotCutShortTheGraceOfAClientsDelete` and `aContainerGoesThoughItsLastChildRunsOutJustAsAnEarlierGraceEnds`.
+
+## Two children at once
+
+A model, testing that fix, let a lease and an inner container fall due together. Neither reaper saw the other's candidate, and the one without a grace could be written last: 19 of 200 parents went early in `ReapingTest`.
+The grace is now skipped only for a parent's only child, and that conflicts with a new candidate. So a parent of several containers that go together has one more grace.

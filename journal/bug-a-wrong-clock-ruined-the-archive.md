@@ -14,7 +14,7 @@ A model, testing the operator's tools, ran the archiver for 3 s with a clock tha
 
 **Fix.** `ArchiveClock` takes the lower of the archiver's and the servers' highest, unless they are within 5 s. We first took the second highest of all, but a server that has restarted has two ticks. While no server runs, the end goes by the archiver's, but binds no later change. A command refuses times if the archive ends in the future, as one does that 0.4 has ruined.
 
-**Cost.** If every server's clock is behind, the archive's is too, where the archiver's used to correct it. The archiver warns of that, and such an error ends with its cause. A wrong clock that the archiver shares with a server still gets through.
+**Cost.** If every server's clock is behind, the archive's is too, where the archiver's used to correct it. The archiver warns of that, and such an error ends with its cause. A wrong clock that the archiver shared with a server [still got through](bug-the-archive-trusted-a-shared-clock.md).
 
 ## Four more faults of the archive
 

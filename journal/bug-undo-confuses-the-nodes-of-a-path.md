@@ -17,6 +17,6 @@ The standby and the archive each had their own code to apply a change, and both 
 
 **Cost.** 0.4 cannot read the new change, so before 0.5 is confirmed such a node is only listed.
 
-**Still open.** A container that keeps its zero gives out names again. We looked for another sign of "has had a child". A pzxid above the czxid fails for a child that came and went in the container's own multi. A flag would need new forms of the node and of backups, and ZooKeeper's files have no room for it.
+**Since then** [such a container skips its old names, and a job whose name is taken gets another](bug-an-undo-left-out-a-job-whose-name-was-taken.md). We first looked for another sign of "has had a child". A pzxid above the czxid fails for a child that came and went in the container's own multi.
 
 **Tests.** `UndoTest`, and `ArchiveAndUndoTest` for the last row.

@@ -23,6 +23,8 @@ The wall clocks must still have passed `mtime` + TTL. So to end a node early, th
 **What failed at first.** After an outage of four minutes that began 5 s after a set, the node was still late. The reaper came before the first reading after the outage, could not date the set, and came back only at its end,
 when the store clock had thinned out the versions around it. It now comes back after the next reading. Each reading also keeps the earlier dates of the one before.
 
+A loaded node has [since been given its whole time](bug-a-loaded-ttl-node-went-early.md), so what this says of a source's time no longer holds.
+
 **The price.**
 
 - The time from the source's last write, or a backup's date, until a server runs on the load does not count. On a quiet tree an imported node can so get up to its whole time again.

@@ -1,0 +1,14 @@
+# The archive trusted a clock that it shared with a server
+
+2027-01-09 · current
+
+This was left over from [the rule of two clocks](bug-a-wrong-clock-ruined-the-archive.md). An archiver often runs on a server's machine, and then the two are one. Eight days ahead for three seconds, it gave every later change a wrong time.
+
+**Fix.** `ArchiveClock` goes by the time that over half of the servers have reached, and not by the highest. That alone would let one slow clock of two, or a dead server's last tick, hold the archive back.
+So it leaves out a clock that is behind what the archive has reached, and a tick from before a time in which no server ran.
+
+**Cost.** If one of two servers is behind when an archive begins, that archive is behind too, and the archiver warns.
+
+**What no fix can reach.** If the archiver and most servers are ahead together, as on one machine, that looks just like time passing, or like clocks being set right. The archive then takes only zxids until its end has passed.
+
+**Test.** `ArchivedMomentsTest`.
