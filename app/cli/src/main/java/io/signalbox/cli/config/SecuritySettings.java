@@ -23,7 +23,7 @@ public final class SecuritySettings {
           "audit.max-megabytes",
           Values.between(10, Integer.MAX_VALUE),
           "10000",
-          "How much a server keeps of its audit log, in ten files. The oldest is then deleted.");
+          "How much a server keeps of its audit log, in all its files. The oldest is then deleted.");
 
   /**
    * Lets an operator mend an ACL that locks all out. Off, since all would know a default. Set it
