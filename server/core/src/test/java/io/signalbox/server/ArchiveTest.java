@@ -129,7 +129,9 @@ class ArchiveTest {
     client.must(set("/n0", "unrecorded"));
     rig.runFor(Duration.ofSeconds(30));
 
-    assertThat(rig.keys(key -> key.startsWith("S"))).as("only the cursor").hasSize(1);
+    assertThat(rig.keys(key -> key.startsWith("S") && !key.startsWith("Stimeout")))
+        .as("only the cursor")
+        .hasSize(1);
     assertThat(lag()).isGreaterThan(59);
 
     When after = archiving.start().awaitBase().catchUp();
@@ -176,11 +178,12 @@ class ArchiveTest {
     archiving.start().awaitBase();
     client.must(create("/a", new byte[200_000], PERSISTENT));
     rig.runFor(Duration.ofSeconds(5));
-    assertThat(rig.keys(key -> key.startsWith("S"))).hasSizeGreaterThan(1);
+    assertThat(rig.keys(key -> key.startsWith("S") && !key.startsWith("Stimeout")))
+        .hasSizeGreaterThan(1);
 
     rig.store.setFull(true);
     rig.runFor(Duration.ofMillis(500));
-    assertThat(rig.keys(key -> key.startsWith("S"))).hasSize(1);
+    assertThat(rig.keys(key -> key.startsWith("S") && !key.startsWith("Stimeout"))).hasSize(1);
   }
 
   @Test
@@ -405,7 +408,7 @@ class ArchiveTest {
     } else {
       assertThatThrownBy(elsewhere::start).hasMessageContaining("of another cluster");
       assertThat(elsewhere.files).usingRecursiveComparison().isEqualTo(archiving.files);
-      assertThat(other.keys(key -> key.startsWith("S"))).isEmpty();
+      assertThat(other.keys(key -> key.startsWith("S") && !key.startsWith("Stimeout"))).isEmpty();
     }
   }
 

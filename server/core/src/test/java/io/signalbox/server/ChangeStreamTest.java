@@ -138,7 +138,7 @@ class ChangeStreamTest {
     start();
     client.must(create("/a", PERSISTENT));
     overtakeASet(() -> rig.commit(ChangeStream::turnOff));
-    assertThat(rig.keys(key -> key.startsWith("S"))).isEmpty();
+    assertThat(rig.keys(key -> key.startsWith("S") && !key.startsWith("Stimeout"))).isEmpty();
   }
 
   @ParameterizedTest

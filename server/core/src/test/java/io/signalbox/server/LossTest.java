@@ -21,6 +21,7 @@ import io.signalbox.server.transfer.TransferFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +59,19 @@ class LossTest {
     rig.runFor(ofSeconds(8));
     rig.connect(0).must(create("/other-lock", EPHEMERAL));
     assertThat(store.look(Ancestry::in).orElseThrow().forks()).hasSize(1);
+  }
+
+  @Test
+  void noWriteOfAnOldSessionCommitsAfterIt() {
+    List<Client> writers = IntStream.range(0, 20).mapToObj(i -> rig.connect(i % 2)).toList();
+    rig.store.setMaxDelay(Duration.ofMillis(20));
+    forEachProcess(Simulation.Process::pause);
+    lose(Duration.ZERO);
+    writers.forEach(it -> it.send(create("/jobs/" + it.session, PERSISTENT)));
+    forEachProcess(Simulation.Process::resume);
+    rig.runFor(ofSeconds(3));
+
+    assertThat(rig.connect(1).call(list("/jobs", false)).children()).hasSize(1);
   }
 
   @Test

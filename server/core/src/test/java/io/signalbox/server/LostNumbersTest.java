@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.schema.Ancestry;
+import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.Margin;
 import io.signalbox.server.transfer.BackupNote;
 import java.time.Duration;
@@ -93,6 +94,32 @@ class LostNumbersTest {
     rig.server(server).kill();
 
     assertThat(nextJob(disk.forceAndServe())).isGreaterThan(first);
+  }
+
+  @Test
+  void aThirdForceLiesAboveTwoThatItGoesBackBefore() {
+    OldDisk cold = diskWithJobs();
+    rig.server(0).kill();
+    long zxid = 0;
+    for (int force = 0; force < 3; force++) {
+      rig.runFor(ofSeconds(20));
+      int server = (force == 1 ? new OldDisk(rig) : cold).forceAndServe();
+      long next = rig.connect(server).call(create("/jobs/", SEQUENTIAL)).zxid();
+      // The model's versions never go back, so it is the branch that shows where a store's would.
+      assertThat(ancestry().branch()).isGreaterThan(zxid);
+      zxid = next;
+      rig.server(server).kill();
+    }
+  }
+
+  @Test
+  void evenAUsualTimeoutIsNotedForWhoeverSettlesALoss() {
+    rig.runFor(ofSeconds(2));
+
+    assertThat(
+            ChangeStreamTest.blockingStore(rig, rig.clientLoop)
+                .look(Failover::longestTimeoutMillis))
+        .isEqualTo(40_000);
   }
 
   @Test

@@ -9,7 +9,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.signalbox.runtime.Release;
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Failover;
+import io.signalbox.server.schema.NameOffsets;
+import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.standby.Standby;
 import io.signalbox.server.transfer.Move;
 import io.signalbox.server.transfer.TransferFailure;
@@ -103,6 +107,30 @@ class PromotionAndLossTest {
     int write = old.send(create("/late", PERSISTENT));
     regions.primary.runFor(ofSeconds(3));
     assertThat(old.hasReply(write)).isFalse();
+  }
+
+  @Test
+  void aContainerWhoseFirstChildrenWereLostSkipsTheirNames() {
+    old.must(Client.container("/queue"));
+    regions.catchUp().second.runFor(ofSeconds(1));
+    String given = old.call(create("/queue/", SEQUENTIAL)).path();
+    regions.force(Duration.ZERO);
+
+    assertThat(regions.second.connect(0).call(create("/queue/", SEQUENTIAL)).path())
+        .isGreaterThan(given);
+  }
+
+  @Test
+  void aStandbyInTheOldFormatTakesItsPrimarysOffsetIntoItsCounters() {
+    Ancestry tree = regions.far().look(Ancestry::in).orElseThrow();
+    regions.primary.commit(
+        tree.with(NameOffsets.NONE.skipping(90_000_000, NameOffsets.EVERY_PARENT))::write);
+    regions.second.server(0).kill();
+    regions.second.commit(into -> StoredFormat.mark(Release.FORMAT_0_4, into));
+    regions.promote();
+
+    assertThat(new Copy(regions.second).finish().node("/jobs").childrenCreated())
+        .isEqualTo(90_000_000 + Regions.LEAD);
   }
 
   @Test

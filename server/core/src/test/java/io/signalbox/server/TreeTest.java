@@ -101,10 +101,17 @@ class TreeTest {
     assertThat(client.call(get("/big", false)).text()).isEqualTo("small");
     assertThat(rig.store.contents().values()).allMatch(value -> value.length < 20_000);
     client.must(close());
-    assertThat(rig.keys(key -> !key.matches("[#yz].*|~z.*|~w\\\\x00[uv]|n/\\\\x00.*"))).isEmpty();
+    assertThat(
+            rig.keys(
+                key -> !key.matches("Stimeout.*|g\\\\x00c|[#yz].*|~z.*|~w\\\\x00[uv]|n/\\\\x00.*")))
+        .isEmpty();
     // Only the feeds may take their time.
     rig.runFor(Duration.ofSeconds(15));
-    assertThat(rig.keys(key -> !key.matches("[#y].*|~w\\\\x00[uv]|~?z\\d+\\\\x00[mo]|n/\\\\x00.*")))
+    assertThat(
+            rig.keys(
+                key ->
+                    !key.matches(
+                        "Stimeout.*|g\\\\x00c|[#y].*|~w\\\\x00[uv]|~?z\\d+\\\\x00[mo]|n/\\\\x00.*")))
         .isEmpty();
   }
 

@@ -2,30 +2,61 @@ package io.signalbox.server.maintenance;
 
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.ChangeStream;
+import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.Losses;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.TransactionBuilder;
-import java.time.Instant;
+import io.signalbox.server.txn.StoreContext;
+import java.time.InstantSource;
+import java.util.OptionalLong;
 
 /**
  * Gives a tree its name, and keeps the date in it. Any state of a store may be the one that a loss
- * leaves, so each must say which tree it is of, and how old it is. Ticks will not do: a server that
- * drains takes its own away, and one that outlives a loss ticks on.
+ * leaves, so each must say which tree it is of, how old it is, and for how long its clients may
+ * trust their locks. Ticks will not do: a server that drains takes its own away, and one that
+ * outlives a loss ticks on.
  */
 final class Registrar {
-  private Registrar() {}
+  /** What a look has found. The entry is what the store lacks, which is usually nothing. */
+  record Finding(long version, boolean hasLoss, TransactionBuilder entry) {}
 
-  /** What to commit in a store that admits clients, which may be nothing. It may miss. */
-  static TransactionBuilder entry(ReadView view, Instant now) {
+  private final StoreContext context;
+  private final InstantSource wallClock;
+  private OptionalLong lastLookMillis = OptionalLong.empty();
+  private OptionalLong dateMillis = OptionalLong.empty();
+
+  Registrar(StoreContext context, InstantSource wallClock) {
+    this.context = context;
+    this.wallClock = wallClock;
+  }
+
+  /** It may miss. */
+  Finding look(ReadView view) {
     TransactionBuilder entry = new TransactionBuilder();
-    boolean hasName = view.get(Ancestry.stored()).isPresent();
-    if (Losses.unsettled(view.get(ChangeStream.markers())).isEmpty()) {
-      view.tables().storeTime().writeDate(now.toEpochMilli(), entry);
-      view.tables().importLock().dependOn(entry);
-      if (!hasName) {
-        Ancestry.first(view.version(), now).write(entry);
+    view.tables().importLock().dependOn(entry);
+    int timeoutMillis = (int) context.settings().maxSessionTimeout().toMillis();
+    if (timeoutMillis > Failover.longestTimeoutMillis(view)) {
+      Failover.noteLongestTimeout(timeoutMillis, entry);
+    }
+    if (view.get(Ancestry.stored()).isEmpty()) {
+      Ancestry.first(view.version(), wallClock.instant()).write(entry);
+    }
+    return new Finding(
+        view.version(), !Losses.unsettled(view.get(ChangeStream.markers())).isEmpty(), entry);
+  }
+
+  /** An outage may have held this look up, so it vouches only for the time of the one before. */
+  void act(Finding finding, boolean admitsClients) {
+    if (!finding.hasLoss && admitsClients) {
+      dateMillis = lastLookMillis;
+      if (!finding.entry.changeNothing()) {
+        context.store().commit(finding.entry.toTransaction(finding.version, 1), _ -> {});
       }
     }
-    return entry;
+    lastLookMillis = OptionalLong.of(wallClock.millis());
+  }
+
+  void writeDate(TransactionBuilder tick) {
+    dateMillis.ifPresent(it -> context.tables().storeTime().writeDate(it, tick));
   }
 }

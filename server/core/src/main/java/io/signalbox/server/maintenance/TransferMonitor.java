@@ -1,7 +1,6 @@
 package io.signalbox.server.maintenance;
 
 import io.signalbox.server.clock.StoreClock;
-import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.schema.BackupChangeLog;
 import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.ImportLock;
@@ -9,7 +8,6 @@ import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.txn.StoreContext;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -31,13 +29,12 @@ public final class TransferMonitor {
       long backupLease,
       Optional<StandbyTable.State> standby,
       boolean isEmbargoOver,
-      boolean isTimeoutUnknown,
-      TransactionBuilder registration) {}
+      Registrar.Finding registration) {}
 
   private final StoreContext context;
   private final StoreClock clock;
   private final StreamMonitor stream;
-  private final InstantSource wallClock;
+  private final Registrar registrar;
   private long ticks;
   private boolean looking;
   private boolean locked;
@@ -46,7 +43,7 @@ public final class TransferMonitor {
     this.stream = new StreamMonitor(context, wallClock);
     this.context = context;
     this.clock = clock;
-    this.wallClock = wallClock;
+    this.registrar = new Registrar(context, wallClock);
     clock.extendHorizon(BackupChangeLog.MAX_SILENCE.toNanos());
   }
 
@@ -56,6 +53,11 @@ public final class TransferMonitor {
       looking = true;
       context.readRunner().read(version, () -> true, this::look, this::act);
     }
+  }
+
+  /** Adds the date, for whoever must tell how much a loss has taken. */
+  public void writeDate(TransactionBuilder tick) {
+    registrar.writeDate(tick);
   }
 
   public boolean isLocked() {
@@ -70,30 +72,13 @@ public final class TransferMonitor {
         view.get(context.tables().changeLog().lease()),
         importLock.isLocked() ? StandbyTable.state(view) : Optional.empty(),
         context.tail().hasEmbargo() && Failover.isEmbargoOver(view),
-        isTimeoutUnknown(view),
-        Registrar.entry(view, wallClock.instant()));
-  }
-
-  /** After a loss, locks wait for the longest timeout, so a backup must know of an unusual one. */
-  private boolean isTimeoutUnknown(ReadView view) {
-    Duration longest = context.settings().maxSessionTimeout();
-    return longest.compareTo(ServerSettings.DEFAULTS.maxSessionTimeout()) > 0
-        && longest.toMillis() > Failover.longestTimeoutMillis(view);
+        registrar.look(view));
   }
 
   private void act(Observation observation) {
     looking = false;
     stream.noteOwnState(observation.standby);
-    if (!observation.locked && !observation.registration.changeNothing()) {
-      context
-          .store()
-          .commit(observation.registration.toTransaction(observation.version, 1), _ -> {});
-    }
-    if (observation.isTimeoutUnknown) {
-      TransactionBuilder note = new TransactionBuilder();
-      Failover.noteLongestTimeout((int) context.settings().maxSessionTimeout().toMillis(), note);
-      context.store().commit(note.toTransaction(observation.version, 1), _ -> {});
-    }
+    registrar.act(observation.registration, !observation.locked);
     if (observation.isEmbargoOver) {
       TransactionBuilder lift = new TransactionBuilder();
       Failover.liftEmbargo(lift);

@@ -86,10 +86,7 @@ public final class Failover {
     into.dependOn(STOPPED);
   }
 
-  /**
-   * The longest session timeout that any server has granted while there was a standby, or that is
-   * longer than usual, or else zero. It may miss.
-   */
+  /** The longest session timeout that any server has noted, or else zero. It may miss. */
   public static int longestTimeoutMillis(ReadView view) {
     return view.get(RangeRead.valueOf(LONGEST_TIMEOUT))
         .map(it -> ByteBuffer.wrap(it).getInt())
@@ -104,7 +101,7 @@ public final class Failover {
             LONGEST_TIMEOUT, ByteBuffer.allocate(Integer.BYTES).putInt(millis).array()));
   }
 
-  /** The servers that run will note theirs again, if there is a standby. */
+  /** The servers that run will note theirs again. */
   public static void forgetLongestTimeout(TransactionBuilder into) {
     into.add(new Mutation.Clear(LONGEST_TIMEOUT));
   }

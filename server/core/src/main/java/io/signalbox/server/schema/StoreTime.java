@@ -57,7 +57,7 @@ public final class StoreTime {
     return value(Keyspace.storeTime(Keyspace.DATE), ByteBuffer::getLong);
   }
 
-  /** For a transaction that has seen no unsettled loss, or that settles it. */
+  /** For a time after which the store was seen to have no unsettled loss. */
   public void writeDate(long millis, TransactionBuilder into) {
     into.add(RuleTable.set(Keyspace.storeTime(Keyspace.DATE), millis));
   }

@@ -92,15 +92,18 @@ record Opening(
         leap.branch(
             parent, state.zxid(), isWhole ? Ancestry.Cause.HANDOVER : Ancestry.Cause.LOSS, now);
     long lacking = leap.counterMargin() - Draft.LEAD.counterMargin();
-    // The note of a rehearsal must not keep both clusters of a planned promotion down for long.
-    if (format < Release.FORMAT_0_5 || (lacking > MAX_OFFSET && !state.loss().isNothing())) {
-      raiseCounters(lacking, Draft.LEAD);
-      return leap.skippingNames(branch, state.zxid(), format);
+    if (format < Release.FORMAT_0_5) {
+      raiseCounters(lacking, Draft.LEAD.counterMargin(), parent.nameOffsets());
+      return branch.with(NameOffsets.NONE);
     }
-    raiseCounters(0, leap);
-    Ancestry ahead = new Leap(0, lacking).skippingNames(branch, NameOffsets.EVERY_PARENT, format);
-    // Parents that never arrived have no lead.
-    return isWhole ? ahead : Draft.LEAD.skippingNames(ahead, state.zxid(), format);
+    // The note of a rehearsal must not keep both clusters of a planned promotion down for long.
+    // After a loss, the offset is all that an unused container gets.
+    long offset = isWhole ? lacking : Math.clamp(lacking, Draft.LEAD.counterMargin(), MAX_OFFSET);
+    raiseCounters(lacking - offset, Draft.LEAD.counterMargin() + offset, NameOffsets.NONE);
+    Ancestry ahead = new Leap(0, offset).skippingNames(branch, NameOffsets.EVERY_PARENT, format);
+    // Parents that never arrived have no counter to raise.
+    return new Leap(0, isWhole ? 0 : leap.counterMargin() - offset)
+        .skippingNames(ahead, state.zxid(), format);
   }
 
   private Leap leapAlone(Instant now) {
@@ -120,15 +123,21 @@ record Opening(
         Math.max(Draft.LEAD.counterMargin(), names));
   }
 
-  /** Adds so much to each, and to those of fast parents what they need beyond all others' skip. */
-  private void raiseCounters(long lacking, Leap skipped) {
+  /**
+   * Adds so much to each, or more if a fast parent needs that beyond what it skips already.
+   *
+   * @param folded the primary's offsets, if this store's format has none
+   */
+  private void raiseCounters(long lacking, long skipped, NameOffsets folded) {
     State state = replica.state();
     List<Batch> raises = new ArrayList<>();
     Consumer<Item.Node> visit =
         node -> {
           long byPace = replica.paces().namesIn(state.loss().millis(), node.path());
-          Leap leap = new Leap(0, Math.max(lacking, byPace - skipped.counterMargin()));
-          long by = ((Item.Node) leap.raise(node)).childrenCreated() - node.childrenCreated();
+          Leap leap = new Leap(0, Math.max(0, Math.max(lacking, byPace - skipped)));
+          long by =
+              ((Item.Node) leap.raise(Leap.addOffset(node, folded))).childrenCreated()
+                  - node.childrenCreated();
           if (by > 0) {
             var raise =
                 new NodeChange(
@@ -141,7 +150,7 @@ record Opening(
             progress.accept(new Progress("Reading counters", raises.size(), 0));
           }
         };
-    if (lacking > 0) {
+    if (lacking > 0 || !folded.steps().isEmpty()) {
       store.forEachNode(visit);
     } else {
       store.forEachNode(replica.paces().parents(), (_, node) -> node.ifPresent(visit));

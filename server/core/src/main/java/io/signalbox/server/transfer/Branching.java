@@ -22,6 +22,9 @@ import java.util.stream.LongStream;
  * @param ancestry that of the new branch
  */
 public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) {
+  /** The built-in store's zxids rise in steps that are no longer. */
+  private static final Duration PERIOD_OF_ZXIDS = Duration.ofSeconds(2);
+
   public long aboveZxid() {
     return leap.aboveZxid();
   }
@@ -63,10 +66,12 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
             .orElseGet(() -> new Ancestry(tree, 0, Ancestry.first(keptZxid, now).year(), 0));
     Duration lost = Duration.ofMillis(Math.max(0, now.toEpochMilli() - keptMillis));
     long ceiling = old.covering(keptZxid, now).ceilingAt(now);
-    long above =
-        Math.max(
-            Leap.zxidsAfter(keptZxid, lost),
-            ceiling <= Limits.MAX_SKIPPED_VERSIONSTAMP ? ceiling : 0);
+    // Whatever lies above the ceiling is unknown to the next loss, so it goes there only if it
+    // must.
+    boolean fits =
+        Leap.over(keptZxid, lost.plus(PERIOD_OF_ZXIDS)).aboveZxid() <= ceiling
+            && ceiling <= Limits.MAX_SKIPPED_VERSIONSTAMP;
+    long above = fits ? ceiling : Leap.zxidsAfter(keptZxid, lost);
     Leap leap =
         widen.apply(
             old, new Leap(Math.min(above, Limits.MAX_SKIPPED_VERSIONSTAMP), Margin.over(lost)));

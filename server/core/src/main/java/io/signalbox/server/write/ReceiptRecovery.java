@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.signalbox.contract.CountResult;
 import io.signalbox.protocol.Reply;
 import io.signalbox.runtime.Invariant;
+import io.signalbox.server.schema.ChangeStream;
+import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Receipt;
 import io.signalbox.server.schema.Sessions;
@@ -26,7 +28,7 @@ final class ReceiptRecovery {
   /** Counts that are asked for at once. A multi may set tens of thousands of nodes. */
   private static final int MAX_ASKING = 1024;
 
-  private record Seen(long version, Sessions.Entry entry) {}
+  private record Seen(long version, Sessions.Entry entry, long endedThrough) {}
 
   private final StoreContext context;
   private final WriteBatch batch;
@@ -52,12 +54,16 @@ final class ReceiptRecovery {
         .read(
             settledVersion,
             listener::isAwaitingResult,
-            view -> new Seen(view.version(), view.get(entry)),
+            view ->
+                new Seen(
+                    view.version(),
+                    view.get(entry),
+                    Failover.sessionsEndedThrough(view.get(ChangeStream.markers()))),
             this::examine);
   }
 
   private void examine(Seen seen) {
-    if (!seen.entry.state().admits(batch.id().epoch())) {
+    if (!seen.entry.state().admits(batch.id().epoch()) || batch.id().epoch() <= seen.endedThrough) {
       listener.lost();
       return;
     }
