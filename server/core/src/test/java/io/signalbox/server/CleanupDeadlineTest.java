@@ -351,19 +351,26 @@ class CleanupDeadlineTest {
     assertThatLocksGoBesideAFlood("stranger", 3000, PROMISED);
   }
 
-  /** Nothing tells them from the holders, so all go in the order in which they are due. */
-  @ParameterizedTest
-  @CsvSource({"200, 5", "3000, 50"})
-  void onTheHoldersOwnHostTheyCountTowardsWhatFitsInTime(int sessions, int lateSeconds) {
-    assertThatLocksGoBesideAFlood(host, sessions, TIMEOUT.plusSeconds(lateSeconds));
+  @Test
+  void evenIfThatStrangerIsOnTheHoldersHost() {
+    assertThatLocksGoBesideAFlood(host, 3000, PROMISED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Dead sessions of one host go in the order in which they are due",
-      withExceptions = AssertionError.class)
-  void evenIfThatStrangerIsOnTheHoldersHost() {
-    assertThatLocksGoBesideAFlood(host, 3000, PROMISED);
+  void andHoldsTheSameDataIfSomebodyWaitsForTheLock() {
+    rig = new Rig(1, 1, Rig.tuned(4 << 20, ServerTuning.DEFAULTS.feedRetention()));
+    Client waiter = rig.connect(0);
+    waiter.must(create("/locks", PERSISTENT));
+    List<Client> all = connect(2000);
+    all.forEach(it -> it.send(create("/locks/" + it.session, new byte[10_000], EPHEMERAL)));
+    all.forEach(it -> it.reply(1));
+    waiter.must(exists("/locks/" + all.getFirst().session, true));
+    rig.store.setSyncTime(ofMillis(500));
+    die(all.subList(1, all.size()));
+
+    runUntilPromised(die(all.subList(0, 1)));
+
+    assertThat(waiter.events()).hasSize(1);
   }
 
   private void assertThatLocksGoBesideAFlood(String floodsHost, int sessions, Duration within) {

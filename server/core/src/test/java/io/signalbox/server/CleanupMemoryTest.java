@@ -63,12 +63,12 @@ class CleanupMemoryTest {
   }
 
   /**
-   * Nodes go in the order of their paths, of which these are 1.6 and 24 MB. The rate is about that
+   * The other paths are 1.6 and 24 MB. The rate is about that
    * at which one process of FoundationDB on a busy machine cleared them.
    */
   @ParameterizedTest
-  @CsvSource({"200, 5", "3000, 20"})
-  void aLockWaitsForItsSessionsPathsOnASlowStore(int nodes, int lateSeconds) {
+  @CsvSource({"200", "3000"})
+  void aLockGoesInTimeBehindMegabytesOfPathsOnASlowStore(int nodes) {
     Rig rig = new Rig(1);
     Client dead = rig.connect(0);
     for (int first = 0; first < nodes; first += 100) {
@@ -79,17 +79,23 @@ class CleanupMemoryTest {
     dead.cut();
     rig.server(0).handles().getLast().setBandwidth(6_000_000);
 
-    rig.runFor(ofSeconds(10 + lateSeconds));
+    rig.runFor(ofSeconds(15));
 
     assertThat(rig.keys(key -> key.startsWith("n/z-lock"))).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nodes go in the order of their paths, and 24 MB take the store too long",
-      withExceptions = AssertionError.class)
-  void aLockGoesInTimeBehindMegabytesOfPathsOnASlowStore() {
-    aLockWaitsForItsSessionsPathsOnASlowStore(3000, 5);
+  void longAndShortPathsAllGoHoweverTheyAlternate() {
+    Rig rig = new Rig(1);
+    Client dead = rig.connect(0);
+    for (int first = 0; first < 3000; first += 100) {
+      String prefix = "/m" + first + "-";
+      dead.must(times(100, i -> create(prefix + i / 20 + "x".repeat(482 + i % 20), EPHEMERAL)));
+    }
+
+    dead.must(Client.close());
+
+    assertThat(rig.keys(key -> key.startsWith("n/m"))).isEmpty();
   }
 
   @ParameterizedTest

@@ -1,5 +1,7 @@
 package io.signalbox.server.expiry;
 
+import io.signalbox.server.schema.Watch;
+import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -32,7 +34,8 @@ import org.slf4j.LoggerFactory;
  * is due. Owners, empty sessions and leftover watches then wait in separate lines. Anybody can
  * leave a million empty sessions behind, and no lock waits for them. Whoever may create can leave
  * as many owners. So those that are overdue take turns by the host that they came from, and within
- * that by where their first node lies.
+ * that by where their first node lies. A host has turns apart for those whose first node is small,
+ * and for those whose first node is watched, as a lock's is if anybody waits for it.
  *
  * <p>A line ends a few sessions at a time, and more only to keep the even pace that meets its
  * deadline. So on a quick store other clients hardly feel a lost rack, and on a slow one all of it
@@ -43,6 +46,9 @@ final class CleanupQueue {
 
   /** Sessions that are looked into in one trip, at one path each. */
   private static final int SORTED_AT_ONCE = 256;
+
+  /** What a node with about a kilobyte of data weighs in a read. */
+  private static final int LIGHT_NODE_BYTES = 4096;
 
   /** So that one which waits holds up no other. */
   private static final int FEW = 2;
@@ -192,8 +198,11 @@ final class CleanupQueue {
       return List.of();
     }
     int origin = view.get(view.tables().sessions().state(session)).origin();
-    String parent = Paths.parent(first.getFirst());
-    return List.of(origin, Paths.topLevel(parent).hashCode(), parent.hashCode());
+    String path = first.getFirst();
+    boolean isLight = !view.weigh(LIGHT_NODE_BYTES, at -> at.node(path)).isOverweight();
+    boolean isAwaited = !view.get(view.tables().watchTables().subscribers(Watch.data(path), 1)).isEmpty();
+    String parent = Paths.parent(path);
+    return List.of(Objects.hash(origin, isLight, isAwaited), Paths.topLevel(parent).hashCode(), parent.hashCode());
   }
 
   private void onSorted(List<Entry> batch, List<List<Integer>> groups) {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deletes the ephemerals of a session that has ended, several bounded steps at a time. It can get
  * no new ones, and each delete checks its node's owner, so the steps need not wait for each other.
+ *
+ * <p>It goes through the paths twice if some are long, and takes those last. They may be megabytes,
+ * which no lock should wait for.
  */
 final class EphemeralDeleter {
   /** Enough that the loop has a step to decide while others are at the store. */
@@ -37,6 +40,11 @@ final class EphemeralDeleter {
   private static final int STEPS_A_SECOND = 200;
 
   private static final int MOST_STEPS = 256;
+
+  private static final int MAX_SHORT_PATH = 500;
+
+  /** It sorts after every character of a valid path. */
+  private static final char LAST_CHARACTER = Character.MAX_VALUE;
 
   /**
    * No new watch can abort the second attempt at a step. What aborts the third too is somebody's
@@ -60,6 +68,8 @@ final class EphemeralDeleter {
   private boolean listing;
 
   private boolean listedAll;
+  private boolean hasLongPaths;
+  private boolean takesLongPaths;
   private int steps;
   private boolean hasConflicted;
 
@@ -144,16 +154,29 @@ final class EphemeralDeleter {
   }
 
   private void onListed(List<String> paths) {
-    listedAll = paths.isEmpty();
-    if (listedAll) {
+    hasLongPaths |= paths.stream().anyMatch(EphemeralDeleter::isLong);
+    List<String> due = paths.stream().filter(path -> isLong(path) == takesLongPaths).toList();
+    List<String> taken = List.copyOf(fitting(due, context));
+    if (paths.isEmpty()) {
+      listedAll = takesLongPaths || !hasLongPaths;
+      takesLongPaths = true;
+      listedThrough = "";
+    } else {
+      String last = (taken.size() == due.size() ? paths : taken).getLast();
+      boolean skips = isLong(last) && !takesLongPaths;
+      listedThrough = skips ? last.substring(0, MAX_SHORT_PATH) + LAST_CHARACTER : last;
+    }
+    if (taken.isEmpty()) {
       listing = false;
       advance();
     } else {
-      List<String> taken = List.copyOf(fitting(paths, context));
-      listedThrough = taken.getLast();
-      noteListed(taken.size());
+      noteListed(taken.size() == due.size() ? paths.size() : taken.size());
       begin(new Step(taken, true));
     }
+  }
+
+  private static boolean isLong(String path) {
+    return path.length() > MAX_SHORT_PATH;
   }
 
   private void begin(Step step) {
