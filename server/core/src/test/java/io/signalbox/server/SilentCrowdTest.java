@@ -222,6 +222,26 @@ class SilentCrowdTest {
     assertThat(holder.hasReply(first)).isTrue();
   }
 
+  /** So it is sent no more than a closing link delivers, though a step reads a megabyte. */
+  @Test
+  void andGetsItSoonEnoughToComeBackForItsLock() {
+    Client holder = new Client(rig, 10_000);
+    holder.likeGo = true;
+    holder.xids = -1;
+    holder.pinging = false;
+    holder.connect(0);
+    holder.must(create("/held", EPHEMERAL), create("/data", new byte[20_000], PERSISTENT));
+    holder.must(Client.times(100, _ -> get("/data", false)));
+    holder.throttleReplies(200_000);
+    IntStream.range(0, 200).forEach(_ -> holder.send(get("/data", false)));
+    while (holder.isConnected()) {
+      rig.runFor(ofMillis(10));
+      assertThat(rig.network.linksOf("server-0")).allMatch(link -> link.unsentBytes() < 300_000);
+    }
+
+    assertThat(holder.connect(1)).isTrue();
+  }
+
   private void assertOwnsNoLockFor(Client client, Duration time) {
     assertThat(observer.call(exists(lockOf(client), true)).error()).isEqualTo(ErrorCode.NO_NODE);
     rig.runFor(time);

@@ -488,6 +488,12 @@ final class Connection extends Inbox implements Link.Receiver {
     return liveness.mayAnswer(requestNanos);
   }
 
+  /** Node.js gets all that its link has been given, and a hang-up waits behind that. */
+  @Override
+  boolean hasRoomForReply() {
+    return !hasShortHandshake || isNotNode || link.isWritable();
+  }
+
   /** Sends what the lease now allows, and lets the session go on. */
   void flush() {
     if (state != State.SERVING) {
@@ -601,6 +607,12 @@ final class Connection extends Inbox implements Link.Receiver {
       awaitsClientsClose = false;
       close();
     }
+  }
+
+  /** Answers no more, but lets its link finish every frame, however long that takes. */
+  void hangUpBetweenFrames() {
+    retiring = true;
+    hangUp();
   }
 
   void closeIfOverdue() {
