@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.contract.Store;
+import io.signalbox.contract.derived.HedgedStore;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
@@ -13,7 +14,6 @@ import io.signalbox.server.auth.Secrets;
 import io.signalbox.server.balance.LoadMonitor;
 import io.signalbox.server.config.ClientLimits;
 import io.signalbox.server.config.ServerSettings;
-import io.signalbox.server.expiry.HedgedReads;
 import io.signalbox.server.expiry.StuckReads;
 import io.signalbox.server.expiry.Timekeeper;
 import io.signalbox.server.flow.Scheduler;
@@ -132,8 +132,9 @@ public final class Server {
                 wallClock,
                 meters);
     List<StoreContext> owners = owning.stream().map(open).toList();
-    HedgedReads hedgedReads = new HedgedReads(timekeeping.loop, timekeeping.store);
-    StuckReads stuckReads = new StuckReads(timekeeping.loop, hedgedReads);
+    HedgedStore hedged =
+        new HedgedStore(timekeeping.loop, timekeeping.store, StoreContext.MAX_COPIES);
+    StuckReads stuckReads = new StuckReads(timekeeping.loop, hedged);
     StoreContext keeping =
         open.apply(
             new LoopContext(timekeeping.loop, stuckReads, timekeeping.random, timekeeping.uplink));
@@ -182,7 +183,7 @@ public final class Server {
     Timekeeper timekeeper =
         new Timekeeper(
             keeping,
-            hedgedReads,
+            hedged,
             stuckReads,
             self,
             timekeeping.random,

@@ -154,20 +154,7 @@ class CleanupDeadlineTest {
 
   /** With syncs of 500 ms, a commit of the built-in store takes this long during a lost rack. */
   @Test
-  void onSlowerDisksItTakesTheSlackAndThreeCommits() {
-    for (int seed = 0; seed < 20; seed++) {
-      rig = new Rig(seed, servers);
-      assertThat(lifeAfterAConflict(ofMillis(850)))
-          .isBetween(TIMEOUT, TIMEOUT.plusMillis(1500 + 3 * 1700));
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Two commits of 1.7 s do not fit in what is left after the slack",
-      withExceptions = AssertionError.class)
   void evenOnTheSlowestDisks() {
-    // One seed in three is just in time.
     for (int seed = 0; seed < 20; seed++) {
       rig = new Rig(seed, servers);
       assertThat(lifeAfterAConflict(ofMillis(850))).isLessThanOrEqualTo(PROMISED);

@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a server reads to clear up after the dead is bounded, however much they left. */
 class CleanupMemoryTest {
@@ -63,8 +62,8 @@ class CleanupMemoryTest {
   }
 
   /**
-   * The other paths are 1.6 and 24 MB. The rate is about that
-   * at which one process of FoundationDB on a busy machine cleared them.
+   * The other paths are 1.6 and 24 MB. The rate is about that at which one process of FoundationDB
+   * on a busy machine cleared them.
    */
   @ParameterizedTest
   @CsvSource({"200", "3000"})

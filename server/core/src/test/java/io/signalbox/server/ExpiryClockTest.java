@@ -106,9 +106,6 @@ class ExpiryClockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The first half second of each outage counts",
-      withExceptions = AssertionError.class)
   void manyShortOutagesTakeNothingFromATimeout() {
     Rig rig = new Rig(3);
     rig.connect(0).cut();
@@ -124,23 +121,36 @@ class ExpiryClockTest {
 
   /** Such a store still answers clients that try again. */
   @Test
-  @ExpectedToFail(
-      value = "The clock by which sessions age stops",
-      withExceptions = AssertionError.class)
   void aLockGoesInTimeThoughMostCommitsFail() {
-    assertThatALockGoesInTimeBeside(ModelStore.Fault.REFUSED_COMMIT, 0.6);
+    assertThatALockGoesInTimeBeside(new Rig(3), ModelStore.Fault.REFUSED_COMMIT, 0.6);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The clock by which sessions age stops",
-      withExceptions = AssertionError.class)
   void aLockGoesInTimeThoughHalfOfAllReadsFail() {
-    assertThatALockGoesInTimeBeside(ModelStore.Fault.FAILED_READ, 0.5);
+    assertThatALockGoesInTimeBeside(new Rig(3), ModelStore.Fault.FAILED_READ, 0.5);
   }
 
-  private static void assertThatALockGoesInTimeBeside(ModelStore.Fault fault, double rate) {
-    Rig rig = new Rig(3);
+  @ParameterizedTest
+  @CsvSource({
+    "REFUSED_COMMIT, 0.6, 1",
+    "UNKNOWN_AND_LOST, 0.7, 3",
+    "FAILED_READ, 0.75, 1",
+    "FAILED_READ, 0.75, 3"
+  })
+  void alsoAtOtherMomentsAndRates(ModelStore.Fault fault, double rate, int servers) {
+    for (int seed = 0; seed < 5; seed++) {
+      assertThatALockGoesInTimeBeside(new Rig(seed, servers), fault, rate);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "Such a store is taken to be out", withExceptions = AssertionError.class)
+  void andThoughNineteenInTwentyFail() {
+    assertThatALockGoesInTimeBeside(new Rig(3), ModelStore.Fault.REFUSED_COMMIT, 0.95);
+  }
+
+  private static void assertThatALockGoesInTimeBeside(
+      Rig rig, ModelStore.Fault fault, double rate) {
     Client owner = new Client(rig, 40_000);
     owner.connect(0);
     owner.must(create("/lock", EPHEMERAL));
@@ -153,7 +163,7 @@ class ExpiryClockTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"REFUSED_COMMIT, 0.6", "FAILED_READ, 0.5"})
+  @CsvSource({"REFUSED_COMMIT, 0.95", "FAILED_READ, 0.95"})
   void aLockIsGoneATimeoutAfterSuchAStoreIsWellAgain(ModelStore.Fault fault, double rate) {
     Rig rig = new Rig(3);
     Client owner = new Client(rig, 40_000);
@@ -189,7 +199,20 @@ class ExpiryClockTest {
 
   /** They move after 2T/3 of silence, and give each handshake as long. */
   @ParameterizedTest
-  @CsvSource({"UNKNOWN_AND_LOST, 0.33, 300", "FAILED_READ, 0.7, 0"})
+  @CsvSource({
+    "UNKNOWN_AND_LOST, 0.33, 300",
+    "FAILED_READ, 0.7, 0",
+    "UNKNOWN_AND_LOST, 0.6, 300",
+    "UNKNOWN_AND_LOST, 0.7, 0",
+    "UNKNOWN_AND_LATE, 0.7, 0",
+    "REFUSED_COMMIT, 0.8, 0",
+    "REFUSED_COMMIT, 0.86, 0",
+    "REFUSED_COMMIT, 0.95, 0",
+    "FAILED_READ, 0.5, 300",
+    "FAILED_READ, 0.8, 0",
+    "FAILED_READ, 0.86, 0",
+    "FAILED_READ, 0.95, 0"
+  })
   void soDoStockClientsHoweverManyCallsFail(ModelStore.Fault fault, double rate, int syncMillis) {
     Rig rig = new Rig(3);
     rig.store.conflictByGroup();
@@ -341,6 +364,24 @@ class ExpiryClockTest {
       rig.runFor(ofSeconds(15));
 
       assertThat(rig.keys(key -> key.startsWith("n/lock"))).as("seed %d", seed).isEmpty();
+    }
+  }
+
+  /** It is quick enough to win its claims, but not for the many trips of a large cleanup. */
+  @ParameterizedTest
+  @CsvSource({"120", "200", "300"})
+  void soDoesOneThatAloneHasASlowLink(int lagMillis) {
+    for (int seed = 0; seed < 4; seed++) {
+      Rig rig = new Rig(seed, 3);
+      List<Client> owners = IntStream.range(0, 6).mapToObj(_ -> rig.connect(1)).toList();
+      for (Client owner : owners) {
+        owner.must(Client.times(600, i -> create("/lock" + owner.session + "-" + i, EPHEMERAL)));
+      }
+      rig.server(0).handles().forEach(handle -> handle.setExtraDelay(ofMillis(lagMillis)));
+      owners.forEach(Client::cut);
+      rig.runFor(ofSeconds(15));
+
+      assertThat(rig.keys(key -> key.startsWith("n/lock")).size()).as("seed %d", seed).isZero();
     }
   }
 

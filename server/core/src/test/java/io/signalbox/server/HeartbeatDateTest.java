@@ -19,7 +19,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -263,13 +262,10 @@ class HeartbeatDateTest {
     assertLockLastsItsTimeout(owner, timeout);
   }
 
-  /**
-   * The other servers are well, so sessions age. One whose trips take over a second takes its wait
-   * for an outage, which can add 2 s. Much depends on the moment, so many are tried.
-   */
+  /** The other servers are well, so sessions age. Much depends on the moment, so many are tried. */
   @ParameterizedTest
-  @CsvSource({"700, 5", "1400, 7"})
-  void aClientThatDiesAfterItsHandshakeWithALaggingServerLosesItsLock(int lagMillis, int seconds) {
+  @ValueSource(ints = {700, 1100, 1400, 1800})
+  void aClientThatDiesAfterItsHandshakeWithALaggingServerLosesItsLockInTime(int lagMillis) {
     Duration timeout = ofSeconds(6);
     for (int phaseMillis = 0; phaseMillis < 1000; phaseMillis += 50) {
       rig = new Rig(3);
@@ -284,16 +280,8 @@ class HeartbeatDateTest {
       owner.beginToConnect(2);
 
       rig.await(() -> !observer.events().isEmpty());
-      assertThat(rig.now().minus(sent)).isBetween(timeout, timeout.plusSeconds(seconds));
+      assertThat(rig.now().minus(sent)).isBetween(timeout, timeout.plusSeconds(5));
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "With no later tick confirmed yet, the handshake's wait is taken for an outage",
-      withExceptions = AssertionError.class)
-  void aClientThatDiesAfterItsHandshakeWithALaggingServerLosesItsLockInTime() {
-    aClientThatDiesAfterItsHandshakeWithALaggingServerLosesItsLock(1400, 5);
   }
 
   @Test

@@ -20,17 +20,19 @@ import java.util.stream.IntStream;
  * since a versionstamp, the longest is left out of its age. One stall costs a session nothing, and
  * a slow store makes an expiry late by one wait, however long the timeout.
  *
+ * <p>A long wait in which a call has failed is an outage, and is left out whole, however often.
+ *
  * <p>Ages are sharp for the {@link #SHARP_SPAN}, and rougher beyond. The heartbeats of sessions
  * that last longer than that are {@linkplain #keepSharp kept sharp} one by one.
  */
 public final class StoreClock {
-  /** This much of the time between two ticks always counts. */
+  /** A wait for a tick that is no longer than this is no outage. */
   static final Duration MAX_STEP = Duration.ofMillis(500);
 
   /** A store that commits less often than versions last serves nobody, so it is out, not slow. */
   static final Duration MAX_SLOW_STEP = Limits.VERSION_LIFETIME;
 
-  /** While the store fails most calls, the waits for it count for this much in all. */
+  /** While the store fails nearly all calls, the waits for it count for this much in all. */
   private static final Duration MAX_FAILING = Duration.ofMillis(1500);
 
   /** Up to this age, an age is too low by {@link #FINEST} at most, whatever the horizon. */
@@ -56,6 +58,7 @@ public final class StoreClock {
   /** For each slice of the expiry index, those that date its long sessions' heartbeats. */
   private final Map<Integer, Observations> keptSharp = new HashMap<>();
 
+  private final Rhythm rhythm = new Rhythm();
   private long horizonNanos;
   private long clockNanos;
   private long lastTickNanos;
@@ -75,14 +78,27 @@ public final class StoreClock {
     horizonNanos = Math.max(horizonNanos, nanos);
   }
 
-  /** As {@link #tick}, if the store has failed a call since the last one. */
-  public void tickAfterFailure(long version, long nowNanos) {
-    advance(Math.min(nowNanos - lastTickNanos, MAX_STEP.toNanos()), version, nowNanos);
+  /**
+   * As {@link #tick}, if the store has failed a call since the last one. Of an outage it counts the
+   * usual wait before it, and the attempt that ended it.
+   */
+  public void tickAfterFailure(long version, long sentNanos, long nowNanos) {
+    long stepNanos = nowNanos - lastTickNanos;
+    long usualNanos = rhythm.usualNanos();
+    long soundNanos = usualNanos + Math.min(nowNanos - sentNanos, 2 * usualNanos);
+    advance(
+        stepNanos <= maxStepNanos() ? stepNanos : Math.min(soundNanos, maxStepNanos()),
+        version,
+        nowNanos);
+  }
+
+  private long maxStepNanos() {
+    return Math.max(MAX_STEP.toNanos(), rhythm.usualNanos());
   }
 
   /**
-   * The same, if it fails most calls. Its many short outages are then one, since no client can
-   * count on getting through between them.
+   * The same, if it fails nearly all calls. Its many short outages are then one, since no client
+   * can count on getting through between them.
    */
   public void tickInOutage(long version, long nowNanos) {
     long leftNanos = Math.min(MAX_STEP.toNanos(), MAX_FAILING.toNanos() - failingNanos);
@@ -91,7 +107,7 @@ public final class StoreClock {
     advance(stepNanos, version, nowNanos);
   }
 
-  /** Notes that most calls succeed. */
+  /** Notes that enough calls succeed. */
   public void endOutage() {
     failingNanos = 0;
   }
@@ -101,11 +117,12 @@ public final class StoreClock {
     long stepNanos = nowNanos - lastTickNanos;
     advance(
         stepNanos > MAX_SLOW_STEP.toNanos() ? MAX_STEP.toNanos() : stepNanos, version, nowNanos);
+    rhythm.noteWait(stepNanos, nowNanos);
   }
 
   private void advance(long stepNanos, long version, long nowNanos) {
     clockNanos += observations.size() == 0 ? 0 : stepNanos;
-    long waitNanos = stepNanos - MAX_STEP.toNanos();
+    long waitNanos = stepNanos - maxStepNanos();
     if (waitNanos > 0) {
       observations.forgive(waitNanos);
       keptSharp.values().forEach(each -> each.forgive(waitNanos));
@@ -121,7 +138,7 @@ public final class StoreClock {
   /** Moves on between two ticks, as far as the next will in any case. Tells whether it moved. */
   public boolean coast(long nowNanos) {
     long beforeNanos = coastedNanos;
-    coastedNanos = Math.min(nowNanos - lastTickNanos, MAX_STEP.toNanos());
+    coastedNanos = Math.min(nowNanos - lastTickNanos, rhythm.usualNanos());
     return coastedNanos > beforeNanos;
   }
 

@@ -1,6 +1,7 @@
 package io.signalbox.server.clock;
 
 import io.signalbox.contract.Outcome;
+import io.signalbox.contract.derived.Hedging;
 import io.signalbox.server.schema.ExpiryIndex.Membership;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StoreProbe;
@@ -25,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * is out holds up all the others.
  *
  * <p>A store may also fail some calls at random, and be slow to say so. That is no outage, since a
- * heartbeat gets through in a few attempts. So while most attempts succeed, a tick that has failed
- * or been overtaken is {@linkplain Hedging hedged}. One that has not succeeded by then has met an
- * outage.
+ * heartbeat gets through in a few attempts. So while enough attempts succeed, a tick that has
+ * failed or been overtaken is {@linkplain Hedging hedged}. One that has not succeeded by then has
+ * met an outage.
  */
 public final class Ticker {
   /** How often the clock moves, and so how late an expiry may begin. */
@@ -35,18 +36,19 @@ public final class Ticker {
 
   private static final long MAX_UNDER_WAY = StoreClock.MAX_SLOW_STEP.dividedBy(INTERVAL);
 
-  /** Outcomes over which it is judged whether the store mostly works: some three seconds' worth. */
+  /** Outcomes over which it is judged whether the store is out. */
   private static final int RECENT_OUTCOMES = 48;
 
-  /** Past this a handshake, which makes its attempts in a row, may not get through in time. */
-  private static final double MAX_FAILURE_RATE = 0.55;
+  /** Past this, more attempts would only burden a store that is coming back. */
+  private static final double FAILURE_RATE_OF_AN_OUTAGE = 0.95;
 
   /**
    * Some ticks that were confirmed together, as the newest of them saw the store.
    *
    * @param sentNanos is no later than the version
    * @param metFailure whether any of them had to be tried again
-   * @param mostlyWorks whether most recent attempts have succeeded
+   * @param mostlyWorks whether enough recent attempts have succeeded for hedging to make up for the
+   *     rest
    */
   public record Confirmed(
       int count,
@@ -84,17 +86,17 @@ public final class Ticker {
   /** Goes on for as long as the loop runs. */
   public void start() {
     boolean failing = !underWay.isEmpty() && underWay.getFirst().metFailure;
-    if (mostlyWorks()) {
+    if (!isOut()) {
       hedgeStragglers();
     }
-    if ((!failing || mostlyWorks()) && underWay.size() < MAX_UNDER_WAY) {
+    if (!(failing && isOut()) && underWay.size() < MAX_UNDER_WAY) {
       underWay.add(new Tick(new StoreProbe(begun++, random)));
     }
     context.loop().schedule(INTERVAL, this::start);
   }
 
-  private boolean mostlyWorks() {
-    return failureRate < MAX_FAILURE_RATE;
+  private boolean isOut() {
+    return failureRate > FAILURE_RATE_OF_AN_OUTAGE;
   }
 
   private void hedgeStragglers() {
@@ -102,7 +104,7 @@ public final class Ticker {
     for (Tick tick : underWay.reversed()) {
       if (tick.seen != null) {
         isOvertaken = true;
-      } else if ((isOvertaken || tick.metFailure) && !tick.wasHedged) {
+      } else if (hedging.isLossy() || ((isOvertaken || tick.metFailure) && !tick.wasHedged)) {
         tick.wasHedged = true;
         tick.call.hedge(0);
       }
@@ -131,7 +133,7 @@ public final class Ticker {
               newest.membership,
               newest.sentNanos,
               metFailure,
-              mostlyWorks()));
+              !isOut() && !hedging.failsTooOften()));
     }
   }
 

@@ -1,7 +1,5 @@
 package io.signalbox.server.expiry;
 
-import io.signalbox.server.schema.Watch;
-import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -13,12 +11,14 @@ import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.Watch;
 import io.signalbox.server.txn.StoreContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -200,9 +200,13 @@ final class CleanupQueue {
     int origin = view.get(view.tables().sessions().state(session)).origin();
     String path = first.getFirst();
     boolean isLight = !view.weigh(LIGHT_NODE_BYTES, at -> at.node(path)).isOverweight();
-    boolean isAwaited = !view.get(view.tables().watchTables().subscribers(Watch.data(path), 1)).isEmpty();
+    boolean isAwaited =
+        !view.get(view.tables().watchTables().subscribers(Watch.data(path), 1)).isEmpty();
     String parent = Paths.parent(path);
-    return List.of(Objects.hash(origin, isLight, isAwaited), Paths.topLevel(parent).hashCode(), parent.hashCode());
+    return List.of(
+        Objects.hash(origin, isLight, isAwaited),
+        Paths.topLevel(parent).hashCode(),
+        parent.hashCode());
   }
 
   private void onSorted(List<Entry> batch, List<List<Integer>> groups) {

@@ -73,6 +73,7 @@ final class SessionExpirer {
 
   private boolean hasStarted;
   private boolean isGivingWay;
+  private boolean isSlow;
 
   SessionExpirer(
       StoreContext context, StoreClock clock, NodeReaper reaper, RandomGenerator random) {
@@ -104,6 +105,13 @@ final class SessionExpirer {
     this.isGivingWay = isGivingWay;
   }
 
+  /**
+   * One whose reads are only slow does likewise, but finishes what it has begun, since all may be.
+   */
+  void setSlow(boolean isSlow) {
+    this.isSlow = isSlow;
+  }
+
   /** Claims some of the slices that the membership table shows to be free after so many ticks. */
   void consult(Membership membership, long version, int ticks, Shares shares) {
     if (!hasStarted) {
@@ -131,8 +139,12 @@ final class SessionExpirer {
         slice.clearNanos = 0;
         queue.drop(slice.number);
       }
+      long freeNanos =
+          isGivingWay || isSlow
+              ? CLAIM.plus(WAY_GIVEN).toNanos() + headStartNanos
+              : CLAIM.toNanos() + (shares.isOwn(slice.number) ? -headStartNanos : headStartNanos);
       if (isGivingWay) {
-        if (ageNanos >= CLAIM.plus(WAY_GIVEN).toNanos() + headStartNanos) {
+        if (ageNanos >= freeNanos) {
           free.add(slice);
         }
       } else if (claim > slice.ownClaim && shares.isInherited(slice.number)) {
@@ -141,8 +153,7 @@ final class SessionExpirer {
           && queue.isBusyWith(slice.number)
           && ageNanos >= CLAIM.toNanos() / 2 - headStartNanos) {
         slice.claim(version);
-      } else if (ageNanos
-          >= CLAIM.toNanos() + (shares.isOwn(slice.number) ? -headStartNanos : headStartNanos)) {
+      } else if (ageNanos >= freeNanos) {
         free.add(slice);
       }
     }

@@ -21,12 +21,19 @@ public final class StuckReads extends ForwardingStore {
   /** A read is measured against the ticks, so that a store that is slow for all does not count. */
   private static final Duration OVERTAKEN = Duration.ofSeconds(1);
 
+  /** A large cleanup makes some thirty trips in a row, and has three seconds. */
+  private static final Duration SLOW = Duration.ofMillis(80);
+
+  /** Each read moves the average by this part of the difference. */
+  private static final int SMOOTHING = 8;
+
   private final Loop loop;
 
   /** When each read that is under way was sent, the oldest first. */
   private final SequencedMap<Long, Long> sentNanos = new LinkedHashMap<>();
 
   private long reads;
+  private long usualNanos;
   private boolean hasFailed;
   private long failedNanos;
 
@@ -37,12 +44,23 @@ public final class StuckReads extends ForwardingStore {
 
   @Override
   public void read(long version, List<Query> queries, Consumer<ReadResult> done) {
-    store.read(version, queries, noted(done));
+    // A fresh read is not timed, since it may wait for a disk.
+    long fromNanos = loop.nowNanos();
+    store.read(
+        version,
+        queries,
+        noted(done)
+            .andThen(_ -> usualNanos += (loop.nowNanos() - fromNanos - usualNanos) / SMOOTHING));
   }
 
   @Override
   public void readFresh(List<Query> queries, Consumer<ReadResult> done) {
     store.readFresh(queries, noted(done));
+  }
+
+  /** Whether they end, but too slowly for a large cleanup. */
+  boolean areSlow() {
+    return usualNanos > SLOW.toNanos();
   }
 
   /** Takes each confirmed tick, and tells whether other reads have fared worse. */

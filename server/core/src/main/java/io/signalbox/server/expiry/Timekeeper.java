@@ -1,5 +1,6 @@
 package io.signalbox.server.expiry;
 
+import io.signalbox.contract.derived.HedgedStore;
 import io.signalbox.server.clock.AgreedWallClock;
 import io.signalbox.server.clock.LongClock;
 import io.signalbox.server.clock.StoreClock;
@@ -52,7 +53,7 @@ public final class Timekeeper {
 
   private final PeerProbes probes;
   private final StoreContext context;
-  private final HedgedReads hedgedReads;
+  private final HedgedStore hedged;
   private final StuckReads stuckReads;
   private final ExpiryIndex expiry;
   private final Member self;
@@ -80,7 +81,7 @@ public final class Timekeeper {
 
   public Timekeeper(
       StoreContext context,
-      HedgedReads hedgedReads,
+      HedgedStore hedged,
       StuckReads stuckReads,
       Member self,
       RandomGenerator random,
@@ -91,7 +92,7 @@ public final class Timekeeper {
     this.loadExchange = loadExchange;
     this.probes = probes;
     this.context = context;
-    this.hedgedReads = hedgedReads;
+    this.hedged = hedged;
     this.stuckReads = stuckReads;
     this.expiry = context.tables().expiry();
     this.self = self;
@@ -195,6 +196,7 @@ public final class Timekeeper {
             .toList();
     wallClock.onTicks(others);
     expirer.setGivingWay(stuckReads.existBeside(tick) && !others.isEmpty());
+    expirer.setSlow(stuckReads.areSlow() && !others.isEmpty());
     transfers.onTick(tickedVersion);
     if (!resigned) {
       expirer.consult(membership, tickedVersion, tick.count(), shares(membership));
@@ -211,14 +213,14 @@ public final class Timekeeper {
   }
 
   private void advanceClock(Ticker.Confirmed tick) {
-    if (hedgedReads.failTooOften() || (tick.metFailure() && !tick.mostlyWorks())) {
+    if (hedged.failsTooOften() || (tick.metFailure() && !tick.mostlyWorks())) {
       clock.tickInOutage(tickedVersion, tickedNanos);
     } else if (tick.metFailure()) {
-      clock.tickAfterFailure(tickedVersion, tickedNanos);
+      clock.tickAfterFailure(tickedVersion, tick.sentNanos(), tickedNanos);
     } else {
       clock.tick(tickedVersion, tickedNanos);
     }
-    if (tick.mostlyWorks() && !hedgedReads.failTooOften()) {
+    if (tick.mostlyWorks() && !hedged.failsTooOften()) {
       clock.endOutage();
     }
   }

@@ -14,6 +14,7 @@ final class EarlyWelcome {
   private final Connection connection;
   private LongPredicate covers = _ -> false;
   private boolean wasSent;
+  private boolean awaitsExpiry;
 
   EarlyWelcome(Connection connection) {
     this.connection = connection;
@@ -34,6 +35,15 @@ final class EarlyWelcome {
 
   boolean wasSent() {
     return wasSent;
+  }
+
+  /** Its handshake will commit nothing, and is answered once its session has lost its nodes. */
+  void noteAwaitsExpiry() {
+    awaitsExpiry = true;
+  }
+
+  boolean awaitsExpiry() {
+    return awaitsExpiry;
   }
 
   /** One that fails waits for the session, like any other call. */

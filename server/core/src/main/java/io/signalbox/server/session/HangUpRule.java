@@ -123,7 +123,15 @@ final class HangUpRule {
         && loop.nowNanos() - lostStoreNanos.getAsLong() < Deadlines.timeout(timeoutMillis);
   }
 
-  /** Ends a resumption that waits here without a store. */
+  /**
+   * Whatever its date, the commit of such a handshake would keep a dead client's locks too long.
+   */
+  private boolean isOverdue(int timeoutMillis, long sinceNanos) {
+    return loop.nowNanos() - sinceNanos >= Deadlines.timeout(timeoutMillis)
+        && detector.ofSignFrom(sinceNanos, loop.nowNanos()) == Verdict.STALE;
+  }
+
+  /** Ends a resumption that waits here without a store, or for longer than its timeout. */
   void watchResumption(Connection connection, int timeoutMillis) {
     watchResumption(connection, timeoutMillis, loop.nowNanos());
   }
@@ -135,8 +143,9 @@ final class HangUpRule {
           if (!connection.isOpen() || connection.liveness().session() != 0) {
             return;
           }
-          if (mayAgeWithoutUs(connection)
-              && hasWaitedEnough(connection, timeoutMillis, loop.nowNanos() - sinceNanos)) {
+          if ((isOverdue(timeoutMillis, sinceNanos) && !connection.earlyWelcome().awaitsExpiry())
+              || (mayAgeWithoutUs(connection)
+                  && hasWaitedEnough(connection, timeoutMillis, loop.nowNanos() - sinceNanos))) {
             connection.earlyWelcome().turnAway();
           } else {
             watchResumption(connection, timeoutMillis, sinceNanos);

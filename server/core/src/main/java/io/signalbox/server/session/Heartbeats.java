@@ -3,7 +3,8 @@ package io.signalbox.server.session;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
 import io.signalbox.contract.VersionstampFormat;
-import io.signalbox.server.clock.Hedging;
+import io.signalbox.contract.derived.HedgedStore;
+import io.signalbox.contract.derived.Hedging;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.Restarts;
 import io.signalbox.server.schema.TransactionBuilder;
@@ -167,7 +168,7 @@ final class Heartbeats {
     Hedging.Call<Outcome> commit =
         hedging.call(
             answer -> context.store().commit(transaction, answer),
-            outcome -> outcome instanceof Outcome.Unknown || outcome == Outcome.Aborted.REFUSED,
+            HedgedStore::isFailure,
             outcome -> onOutcome(batch, outcome));
     if (batch.hasCopies) {
       commit.hedge(BATCH_WEIGHT + leases.size());

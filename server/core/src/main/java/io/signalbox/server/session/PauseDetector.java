@@ -77,6 +77,10 @@ final class PauseDetector {
 
   private Contact last;
   private long tickSentNanos;
+
+  /** When it was last away. */
+  private long backNanos;
+
   private long checksSinceContact;
   private boolean asking;
 
@@ -87,6 +91,7 @@ final class PauseDetector {
     this.context = context;
     this.server = server;
     this.last = new Contact(context.loop().nowNanos(), 0);
+    this.backNanos = last.nanos;
     context.loop().execute(this::check);
   }
 
@@ -182,11 +187,20 @@ final class PauseDetector {
     long tickNanos = Deadlines.COVER + 2 * leastCommitNanosSince(arrivedNanos);
     boolean mayBeUnderWay = nowNanos - arrivedNanos < tickNanos;
     long fromNanos =
-        next.map(ClusterView.Tick::sentNanos).orElse(mayBeUnderWay ? arrivedNanos : nowNanos);
+        onlyLagsSince(arrivedNanos, nowNanos)
+            ? arrivedNanos
+            : next.map(ClusterView.Tick::sentNanos).orElse(mayBeUnderWay ? arrivedNanos : nowNanos);
     long answerNanos = nowNanos + Math.max(MAX_DELAY_NANOS, commitNanos * 3 / 2);
     long neededNanos = answerNanos - Deadlines.lease(timeoutMillis) - fromNanos;
     long mostNanos = Math.min(nowNanos - fromNanos, Deadlines.COVER);
     return fromNanos + Math.clamp(neededNanos, 0, mostNanos);
+  }
+
+  /** Whether it has been in touch throughout, with ticks too slow to show that in time. */
+  private boolean onlyLagsSince(long nanos, long nowNanos) {
+    return leastCommitNanosSince(nowNanos) > Deadlines.COVER
+        && !isAwayAt(nowNanos)
+        && nanos - backNanos >= 0;
   }
 
   /**
@@ -264,6 +278,7 @@ final class PauseDetector {
     long nowNanos = context.loop().nowNanos();
     // A server that has only just found its store has no clients from before.
     if (isAwayAt(nowNanos) && last.version > 0) {
+      backNanos = nowNanos;
       // TCP doubles its pauses, so a frame from a cut can come as long after it as it lasted.
       absence =
           new Gap(last.nanos, nowNanos, MAX_DELAY_NANOS / 2, checksSinceContact * CHECK_NANOS);

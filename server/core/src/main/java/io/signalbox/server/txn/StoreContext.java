@@ -2,6 +2,7 @@ package io.signalbox.server.txn;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.contract.Store;
+import io.signalbox.contract.derived.HedgedStore;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.flow.Scheduler;
@@ -24,6 +25,9 @@ public record StoreContext(
     TransactionRunner transactionRunner,
     Supplier<ServerSettings> currentSettings,
     MeterRegistry meters) {
+  /** Of a {@link HedgedStore}. */
+  public static final int MAX_COPIES = 32;
+
   public static StoreContext of(
       Loop loop,
       Store untimed,
@@ -47,6 +51,35 @@ public record StoreContext(
         new ReadRunner(loop, store, tables, scheduler),
         new TransactionRunner(
             loop, store, tables, tail, scheduler, wallClock, settings.tuning(), reserve, meters),
+        currentSettings,
+        meters);
+  }
+
+  /**
+   * The same, with runners of its own whose calls are hedged. A session must be able to come back
+   * whenever sessions age: while many calls fail, and while other reads are stuck on a part of the
+   * store that is out.
+   */
+  public StoreContext forHandshakes() {
+    TransactionRunner usual = transactionRunner;
+    TimedStore hedged = usual.store.through(it -> new HedgedStore(loop, it, MAX_COPIES), meters);
+    return new StoreContext(
+        loop,
+        hedged,
+        tables,
+        tail,
+        scheduler,
+        new ReadRunner(loop, hedged, tables, scheduler),
+        new TransactionRunner(
+            loop,
+            hedged,
+            tables,
+            tail,
+            scheduler,
+            usual.wallClock,
+            usual.tuning,
+            usual.reserve(),
+            meters),
         currentSettings,
         meters);
   }

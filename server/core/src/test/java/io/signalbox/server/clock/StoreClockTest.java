@@ -65,10 +65,10 @@ class StoreClockTest {
   void shortOutagesAreAllLeftOut() {
     StoreClock clock = new StoreClock(HORIZON);
     for (int version = 0; version <= 10; version++) {
-      clock.tickAfterFailure(version, version * 2000L * MILLI);
+      clock.tickAfterFailure(version, version * 2000L * MILLI, version * 2000L * MILLI);
     }
 
-    assertThat(clock.nanosSince(0)).isEqualTo(10 * StoreClock.MAX_STEP.toNanos());
+    assertThat(clock.nanosSince(0)).isEqualTo(10 * Ticker.INTERVAL.toNanos());
   }
 
   @Example

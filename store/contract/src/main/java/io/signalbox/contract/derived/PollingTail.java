@@ -35,6 +35,9 @@ public final class PollingTail implements Tail {
   /** Polls that overlap read the same entries, so each one more costs the store a little. */
   private static final int MAX_POLLS = 3;
 
+  /** Every handshake and every cleanup waits for a watermark, so a poll is hedged as they are. */
+  private static final int MAX_COPIES = 4;
+
   private static final long NONE = -1;
 
   private final Loop loop;
@@ -53,7 +56,7 @@ public final class PollingTail implements Tail {
 
   private PollingTail(Loop loop, Store store, Listener listener) {
     this.loop = loop;
-    this.store = store;
+    this.store = new HedgedStore(loop, store, MAX_COPIES);
     this.listener = listener;
   }
 

@@ -1,4 +1,4 @@
-package io.signalbox.server.clock;
+package io.signalbox.contract.derived;
 
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
@@ -7,15 +7,23 @@ import java.util.function.Predicate;
 
 /**
  * Sends a call again without waiting for its outcome. A store may fail calls at random, and be slow
- * to say so, while sessions go on aging. So heartbeats, ticks and the reads of expiry are hedged,
- * and all in this one way: if ticks got through more easily than heartbeats, live sessions would
- * expire.
+ * to say so, while sessions go on aging. So all that keeps a session alive or ends it is hedged,
+ * and in this one way: if ticks got through more easily than heartbeats and handshakes, live
+ * sessions would expire. The more attempts fail, the more copies go at once.
  */
 public final class Hedging {
   private static final Duration INTERVAL = Duration.ofMillis(50);
 
-  /** They end within the half second that the clock counts of any outage, and so hide none. */
-  private static final int COPIES = 8;
+  /**
+   * They end within the half second after which a wait is taken for an outage, and so hide none.
+   */
+  private static final int ROUNDS = 8;
+
+  /** A round has so many copies that all fail no more often than this. */
+  private static final double FAILURE_RATE_OF_A_ROUND = 0.25;
+
+  /** It takes nine copies in a round. A store that fails more is taken to be out. */
+  public static final double MAX_FAILURE_RATE = 0.85;
 
   private static final Duration WARY = Duration.ofSeconds(5);
 
@@ -23,14 +31,21 @@ public final class Hedging {
   private static final int RECENT_ATTEMPTS = 128;
 
   private final Loop loop;
+  private final int maxWeight;
   private long waryUntilNanos;
-  private double failureRate;
-  private int spareWeight;
 
-  /** The copies that are under way weigh no more than this, so that they swamp no store. */
+  /** Among the attempts of calls that have succeeded, so that no outage counts. */
+  private double failureRate;
+
+  private int weightUnderWay;
+
+  /**
+   * The copies that are under way weigh no more than this for each copy of a round, so that they
+   * swamp no store.
+   */
   public Hedging(Loop loop, int maxWeight) {
     this.loop = loop;
-    this.spareWeight = maxWeight;
+    this.maxWeight = maxWeight;
     this.waryUntilNanos = loop.nowNanos();
   }
 
@@ -39,9 +54,19 @@ public final class Hedging {
     return loop.nowNanos() - waryUntilNanos < 0;
   }
 
-  /** Among the attempts of calls that have succeeded, so that no outage counts. */
-  public double failureRate() {
-    return failureRate;
+  /** Whether so many fail at random that a copy should not wait for a failure. No outage counts. */
+  public boolean isLossy() {
+    return isWary() && failureRate > FAILURE_RATE_OF_A_ROUND;
+  }
+
+  /** Whether more fail at random than copies make up for. */
+  public boolean failsTooOften() {
+    return failureRate > MAX_FAILURE_RATE;
+  }
+
+  private int copiesOfARound() {
+    double rate = Math.clamp(failureRate, FAILURE_RATE_OF_A_ROUND, MAX_FAILURE_RATE);
+    return (int) Math.ceil(Math.log(FAILURE_RATE_OF_A_ROUND) / Math.log(rate));
   }
 
   /** Makes one attempt. It answers with the first result that is no failure, or else the last. */
@@ -58,7 +83,7 @@ public final class Hedging {
     private final Consumer<R> done;
     private boolean isHedged;
     private boolean isAnswered;
-    private int copiesLeft;
+    private int roundsLeft;
     private int underWay;
     private int attempts;
     private int failures;
@@ -73,7 +98,7 @@ public final class Hedging {
     public void hedge(int weight) {
       if (!isHedged) {
         isHedged = true;
-        copiesLeft = COPIES;
+        roundsLeft = ROUNDS;
         loop.schedule(INTERVAL, () -> copy(weight));
       }
     }
@@ -82,21 +107,24 @@ public final class Hedging {
       if (isAnswered) {
         return;
       }
-      if (weight <= spareWeight || underWay == 0) {
+      int copies = copiesOfARound();
+      for (int i = 0;
+          i < copies && (weightUnderWay + weight <= maxWeight * copies || underWay == 0);
+          i++) {
         send(weight);
       }
-      if (--copiesLeft > 0) {
+      if (--roundsLeft > 0) {
         loop.schedule(INTERVAL, () -> copy(weight));
       }
     }
 
     private void send(int weight) {
-      spareWeight -= weight;
+      weightUnderWay += weight;
       underWay++;
       attempts++;
       attempt.accept(
           result -> {
-            spareWeight += weight;
+            weightUnderWay -= weight;
             underWay--;
             onResult(result);
           });
@@ -111,7 +139,7 @@ public final class Hedging {
       if (underWay == 0 && failures < attempts) {
         failureRate += (failures - attempts * failureRate) / RECENT_ATTEMPTS;
       }
-      if (!isAnswered && (!hasFailed || underWay + copiesLeft == 0)) {
+      if (!isAnswered && (!hasFailed || underWay + roundsLeft == 0)) {
         isAnswered = true;
         done.accept(result);
       }
