@@ -131,12 +131,26 @@ public interface Link {
    */
   default void resetAtClose() {}
 
+  /** How its port stood when it took this link. */
+  default Place place() {
+    return Place.ORDINARY;
+  }
+
   /** The other end. */
   Address peer();
 
   /** The subject of the certificate that the other end has proved its own. Ask after a frame. */
   default Optional<String> certifiedName() {
     return Optional.empty();
+  }
+
+  /** What room a port has for a link. */
+  enum Place {
+    ORDINARY,
+    /** Peers that the port has just turned away may need it more than a newcomer. */
+    SCARCE,
+    /** None. The link is only for its first frame, and the port soon closes it. */
+    BORROWED
   }
 
   /** What happens on a link. */

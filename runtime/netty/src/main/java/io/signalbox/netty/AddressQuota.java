@@ -1,6 +1,7 @@
 package io.signalbox.netty;
 
 import io.netty.channel.Channel;
+import io.signalbox.runtime.Link.Place;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Room;
 import java.net.InetAddress;
@@ -19,12 +20,16 @@ final class AddressQuota {
   /** A client that was turned away tries again well within this. */
   private static final Duration REFUSAL_MEMORY = Duration.ofSeconds(10);
 
+  /** For this long after the port was full, its last places are {@link Place#SCARCE}. */
+  private static final Duration SCARCITY = Duration.ofSeconds(3);
+
   private final Loop loop;
   private final IntSupplier maxSockets;
   private final LongSupplier maxInAll;
   private final Map<InetAddress, Integer> open = new HashMap<>();
   private final LogRateLimiter logLimiter = new LogRateLimiter();
   private long openInAll;
+  private long fullNanos = System.nanoTime() - SCARCITY.toNanos();
   private long refusedNanos = System.nanoTime() - REFUSAL_MEMORY.toNanos();
 
   AddressQuota(Loop loop, IntSupplier maxSockets, LongSupplier maxInAll) {
@@ -34,15 +39,21 @@ final class AddressQuota {
   }
 
   /** Counts the socket until it closes, unless its address or the port has all that it may. */
-  synchronized boolean admit(Channel socket, InetAddress from) {
+  synchronized Place admit(Channel socket, InetAddress from) {
     if (!hasRoomFor(from)) {
       refusedNanos = System.nanoTime();
-      return false;
+      return Place.BORROWED;
     }
+    boolean isScarce = System.nanoTime() - fullNanos < SCARCITY.toNanos() && isNearlyFull();
     openInAll++;
     open.merge(from, 1, Integer::sum);
     socket.closeFuture().addListener(_ -> loop.execute(() -> release(from)));
-    return true;
+    return isScarce ? Place.SCARCE : Place.ORDINARY;
+  }
+
+  private boolean isNearlyFull() {
+    long max = maxInAll.getAsLong();
+    return max - openInAll <= max / 10;
   }
 
   /** It is tight in the port's last tenth, and while an address has over half of what it may. */
@@ -51,7 +62,7 @@ final class AddressQuota {
     int half = maxSockets.getAsInt() / 2;
     return new Room(
         Math.clamp(max - openInAll, 0, Integer.MAX_VALUE),
-        max - openInAll <= max / 10
+        isNearlyFull()
             || System.nanoTime() - refusedNanos < REFUSAL_MEMORY.toNanos()
             || open.values().stream().anyMatch(it -> it > half));
   }
@@ -68,6 +79,7 @@ final class AddressQuota {
       return false;
     }
     if (openInAll >= maxInAll.getAsLong()) {
+      fullNanos = System.nanoTime();
       if (logLimiter.isDue()) {
         LOG.warn(
             "Refusing connections, since {} are open. For more, raise the limit on file descriptors",

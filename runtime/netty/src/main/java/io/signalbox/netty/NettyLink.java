@@ -73,6 +73,7 @@ final class NettyLink extends LinkOutput {
   private boolean isDrained;
 
   private Loop.@Nullable Timer rest;
+  private Place place = Place.ORDINARY;
 
   NettyLink(
       NettyLoop loop,
@@ -87,6 +88,15 @@ final class NettyLink extends LinkOutput {
 
   void setFirstFrameListener(Runnable listener) {
     firstFrameListener = listener;
+  }
+
+  void setPlace(Place given) {
+    place = given;
+  }
+
+  @Override
+  public Place place() {
+    return place;
   }
 
   /** Takes over a socket, and tells whether it is usable. */

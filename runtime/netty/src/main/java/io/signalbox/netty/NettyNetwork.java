@@ -15,12 +15,14 @@ import io.signalbox.runtime.Room;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +38,9 @@ public final class NettyNetwork implements Network {
   /** Accepting fails when descriptors run out, and trying again at once would only spin. */
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofSeconds(1);
 
+  /** Enough for a TLS handshake and a first frame. */
+  private static final Duration LOAN = Duration.ofSeconds(1);
+
   private final Transport transport;
   private final NettyLoop acceptLoop;
   private final @Nullable InetSocketAddress source;
@@ -46,9 +51,13 @@ public final class NettyNetwork implements Network {
   private final Bounds bounds;
 
   /** What each port may hold. */
-  private record Bounds(IntSupplier linksPerAddress, LongSupplier links, IntSupplier strangers) {
+  private record Bounds(
+      IntSupplier linksPerAddress,
+      LongSupplier links,
+      IntSupplier strangers,
+      @Nullable Predicate<ByteBuffer> isUrgent) {
     static final Bounds NONE =
-        new Bounds(() -> Integer.MAX_VALUE, () -> Long.MAX_VALUE, () -> Integer.MAX_VALUE);
+        new Bounds(() -> Integer.MAX_VALUE, () -> Long.MAX_VALUE, () -> Integer.MAX_VALUE, null);
   }
 
   NettyNetwork(Transport transport, NettyLoop acceptLoop) {
@@ -91,7 +100,7 @@ public final class NettyNetwork implements Network {
   }
 
   NettyNetwork limitedTo(IntSupplier linksPerAddress, LongSupplier links) {
-    return with(new Bounds(linksPerAddress, links, bounds.strangers));
+    return with(new Bounds(linksPerAddress, links, bounds.strangers, bounds.isUrgent));
   }
 
   /** This network, with ports that keep only so many links that have yet to send a frame. */
@@ -100,7 +109,15 @@ public final class NettyNetwork implements Network {
   }
 
   NettyNetwork limitingStrangers(IntSupplier strangers) {
-    return with(new Bounds(bounds.linksPerAddress, bounds.links, strangers));
+    return with(new Bounds(bounds.linksPerAddress, bounds.links, strangers, bounds.isUrgent));
+  }
+
+  /**
+   * This network, with ports at which a socket that begins with such bytes waits behind no others.
+   * Even a full one reads a link's first frame, in a {@link Link.Place#BORROWED} place.
+   */
+  public NettyNetwork favouring(Predicate<ByteBuffer> isUrgent) {
+    return with(new Bounds(bounds.linksPerAddress, bounds.links, bounds.strangers, isUrgent));
   }
 
   private NettyNetwork with(Bounds chosen) {
@@ -201,6 +218,7 @@ public final class NettyNetwork implements Network {
     private final AddressQuota quota =
         new AddressQuota(acceptLoop, bounds.linksPerAddress, bounds.links);
     private final Strangers strangers;
+    private final Strangers borrowers;
     private int next;
 
     Distributor(
@@ -212,13 +230,16 @@ public final class NettyNetwork implements Network {
       this.acceptors = acceptors;
       this.words = words;
       this.strangers = new Strangers(acceptLoop, server, bounds.strangers);
+      this.borrowers = new Strangers(acceptLoop, server, Descriptors::forBorrowers);
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       SocketChannel socket = (SocketChannel) accepted;
       InetSocketAddress remote = socket.remoteAddress();
-      if (remote == null || !quota.admit(socket, remote.getAddress())) {
+      Link.Place place =
+          remote == null ? Link.Place.BORROWED : quota.admit(socket, remote.getAddress());
+      if (remote == null || (place == Link.Place.BORROWED && bounds.isUrgent == null)) {
         socket.unsafe().closeForcibly();
         return;
       }
@@ -227,20 +248,29 @@ public final class NettyNetwork implements Network {
       next = (next + 1) % acceptors.size();
       NettyLoop loop = (NettyLoop) acceptor.loop();
       NettyLink link = new NettyLink(loop, peer, maxFrameBytes.getAsInt(), words);
-      link.setFirstFrameListener(
-          strangers.add(
-              socket,
-              remote.getAddress(),
-              () -> loop.executeForNewSocket(peer.host(), link::abort)));
-      loop.executeForNewSocket(
-          peer.host(),
-          () -> {
-            link.setReceiver(acceptor.accept().apply(link));
-            if (tls != null) {
-              tls.secureIncoming(socket, peer);
-            }
-            link.adopt(socket);
-          });
+      link.setPlace(place);
+      String line = place == Link.Place.BORROWED ? "borrowers" : peer.host();
+      Runnable close = () -> loop.executeForNewSocket(line, link::abort);
+      if (place == Link.Place.BORROWED) {
+        borrowers.add(socket, remote.getAddress(), close);
+        acceptLoop.schedule(LOAN, close);
+      } else {
+        link.setFirstFrameListener(strangers.add(socket, remote.getAddress(), close));
+      }
+      Intake intake =
+          new Intake(
+              loop,
+              line,
+              () -> {
+                link.setReceiver(acceptor.accept().apply(link));
+                if (tls != null) {
+                  tls.secureIncoming(socket, peer);
+                }
+                link.adopt(socket);
+              });
+      if (bounds.isUrgent != null) {
+        intake.hurryIf(bounds.isUrgent, socket, acceptLoop);
+      }
     }
 
     @Override

@@ -111,6 +111,31 @@ class SocketFloodTest {
     assertThat(owner.connect(0)).isTrue();
   }
 
+  @Test
+  void soDoesOneForWhichNoServerHasRoom() {
+    rig.network.setPlace("server-" + FLOODED, Link.Place.BORROWED);
+    for (int tries = 0; tries < 15; tries++) {
+      owner.beginToConnect(FLOODED);
+      rig.runFor(ofSeconds(2));
+      assertThat(owner.wasAnswered() || owner.isConnected()).isFalse();
+    }
+
+    rig.await(() -> !observer.events().isEmpty());
+    assertThat(rig.now().minus(owner.lastSent)).isBetween(TIMEOUT, TIMEOUT.plusSeconds(5));
+  }
+
+  @Test
+  void aScarcePlaceGoesToAResumptionAndToNoNewSession() {
+    rig.network.setPlace("server-" + FLOODED, Link.Place.SCARCE);
+    Client newcomer = new Client(rig, (int) TIMEOUT.toMillis());
+
+    newcomer.beginToConnect(FLOODED);
+    rig.runFor(ofSeconds(1));
+
+    assertThat(newcomer.wasAnswered() || newcomer.isConnected()).isFalse();
+    assertThat(owner.connect(FLOODED)).isTrue();
+  }
+
   /** The Java client pauses for up to 3 s before it tries an address again. */
   @ParameterizedTest
   @CsvSource({

@@ -42,6 +42,14 @@ public record Handshake(
     }
   }
 
+  /** Whether a socket's first bytes, the frame's length among them, name a session. */
+  public static boolean beginsResumption(ByteBuffer first) {
+    int sessionAt = 3 * Integer.BYTES + Long.BYTES;
+    return first.limit() >= sessionAt + Long.BYTES
+        && first.getInt(Integer.BYTES) == 0
+        && first.getLong(sessionAt) != 0;
+  }
+
   public ByteBuffer accept(int grantedMillis, long grantedId, byte[] grantedPassword) {
     return ByteBuffer.allocate(ANSWER_BYTES + PASSWORD_BYTES + (hasReadOnlyByte ? 1 : 0))
         .putInt(0)

@@ -141,6 +141,11 @@ final class SimulatedLink implements Link {
   }
 
   @Override
+  public Place place() {
+    return network.placeAt(local.host());
+  }
+
+  @Override
   public Address peer() {
     return other.local;
   }

@@ -41,6 +41,7 @@ public final class SimulatedNetwork {
   private final Set<String> isolated = new HashSet<>();
   private final Map<String, SlowSender> slowSenders = new HashMap<>();
   private final Map<String, Duration> intakeDelays = new HashMap<>();
+  private final Map<String, Link.Place> places = new HashMap<>();
   private long minDelayNanos = Duration.ofNanos(50_000).toNanos();
   private long maxDelayNanos = Duration.ofNanos(500_000).toNanos();
   private int ephemeralPortsUsed;
@@ -68,6 +69,15 @@ public final class SimulatedNetwork {
   /** From now on a host takes in each new link only after this long, as behind a flood of them. */
   public void delayNewLinks(String host, Duration delay) {
     intakeDelays.put(host, delay);
+  }
+
+  /** From now on that is all the room that a host has for a link. */
+  public void setPlace(String host, Link.Place place) {
+    places.put(host, place);
+  }
+
+  Link.Place placeAt(String host) {
+    return places.getOrDefault(host, Link.Place.ORDINARY);
   }
 
   /** For good, a frame that fills a packet stops its link in one direction, as a wrong MTU does. */

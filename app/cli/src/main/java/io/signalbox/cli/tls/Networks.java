@@ -9,6 +9,7 @@ import io.signalbox.netty.NettyNetwork;
 import io.signalbox.netty.NettyRuntime;
 import io.signalbox.netty.Tls;
 import io.signalbox.netty.TlsFiles;
+import io.signalbox.protocol.Handshake;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
@@ -54,7 +55,8 @@ public final class Networks {
         host.network()
             .limitedTo(
                 () -> current.get().get(ClientSettings.SERVER_MAX_CONNECTIONS_PER_ADDRESS),
-                nodesHere);
+                nodesHere)
+            .favouring(Handshake::beginsResumption);
     Function<TlsFiles, Tls> secure =
         files ->
             new Tls(

@@ -49,6 +49,7 @@ public final class Admission {
   }
 
   private final StoreContext context;
+  private final StoreContext handshakes;
   private final ConnectionRegistry registry;
   private final LoadShedder shedder;
   private final PauseDetector pauseDetector;
@@ -69,6 +70,7 @@ public final class Admission {
       long server) {
     this.router = router;
     this.context = context;
+    this.handshakes = context.forHandshakes();
     this.registry = new ConnectionRegistry(context, limits);
     this.feedReader = new FeedReader(context, registry.reader());
     this.shedder = new LoadShedder(context, registry);
@@ -113,7 +115,7 @@ public final class Admission {
       return;
     }
     long endNanos = nowNanos + patience.toNanos();
-    List<ReadRunner> readers = List.of(context.readRunner().forHandshakes(), context.readRunner());
+    List<ReadRunner> readers = List.of(handshakes.readRunner(), context.readRunner());
     Set<ReadRunner> awaited = new HashSet<>(readers);
     for (ReadRunner reader : readers) {
       reader.read(
@@ -138,7 +140,10 @@ public final class Admission {
   }
 
   private void greet(Connection connection, Handshake handshake) {
-    if (hangUpRule.isIsolated() || enforcer.turnsAway(connection)) {
+    Link.Place place = connection.link.place();
+    if (hangUpRule.isIsolated()
+        || (handshake.sessionId() == 0 && place != Link.Place.ORDINARY)
+        || enforcer.turnsAway(connection)) {
       connection.close();
       return;
     }
@@ -151,6 +156,10 @@ public final class Admission {
     long arrivedNanos = connection.heardNanos();
     long knownVersion = pauseDetector.versionAt(arrivedNanos);
     var arrival = new SessionAttach.Arrival(arrivedNanos, readNanos, knownVersion);
+    if (place == Link.Place.BORROWED) {
+      // Its client must try elsewhere. Like any that is given up, the handshake is a heartbeat.
+      connection.close();
+    }
     long newest = Math.max(knownVersion, context.tail().watermark());
     if (handshake.sessionId() != 0
         && handshake.lastZxidSeen() > 0
@@ -170,9 +179,8 @@ public final class Admission {
    */
   private void attachAtKnownVersion(
       Connection connection, Handshake handshake, SessionAttach.Arrival arrival, long version) {
-    context
+    handshakes
         .readRunner()
-        .forHandshakes()
         .read(
             version,
             () -> connection.isOpen() || isSignOfLife(handshake, arrival.readNanos()),
@@ -199,9 +207,8 @@ public final class Admission {
   private void attachAfresh(
       Connection connection, Handshake handshake, SessionAttach.Arrival came) {
     BooleanSupplier wanted = () -> connection.isOpen() || isSignOfLife(handshake, came.readNanos());
-    context
+    handshakes
         .readRunner()
-        .forHandshakes()
         .read(
             ReadRunner.FRESH,
             wanted,
@@ -312,6 +319,7 @@ public final class Admission {
               early.turnAway();
               return;
             }
+            early.noteAwaitsExpiry();
             context
                 .loop()
                 .schedule(
@@ -333,7 +341,7 @@ public final class Admission {
             }
           }
         };
-    context
+    handshakes
         .transactionRunner()
         .submit(
             isNew ? Lane.NEW_SESSION : Lane.RESUMPTION,
