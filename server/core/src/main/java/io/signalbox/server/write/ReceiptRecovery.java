@@ -10,6 +10,7 @@ import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Receipt;
 import io.signalbox.server.schema.Sessions;
+import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -28,7 +29,7 @@ final class ReceiptRecovery {
   /** Counts that are asked for at once. A multi may set tens of thousands of nodes. */
   private static final int MAX_ASKING = 1024;
 
-  private record Seen(long version, Sessions.Entry entry, long endedThrough) {}
+  private record Seen(long version, Sessions.Entry entry) {}
 
   private final StoreContext context;
   private final WriteBatch batch;
@@ -54,25 +55,41 @@ final class ReceiptRecovery {
         .read(
             settledVersion,
             listener::isAwaitingResult,
-            view ->
-                new Seen(
-                    view.version(),
-                    view.get(entry),
-                    Failover.sessionsEndedThrough(view.get(ChangeStream.markers()))),
+            view -> new Seen(view.version(), view.get(entry)),
             this::examine);
   }
 
   private void examine(Seen seen) {
-    if (!seen.entry.state().admits(batch.id().epoch()) || batch.id().epoch() <= seen.endedThrough) {
+    if (!seen.entry.state().admits(batch.id().epoch())) {
       listener.lost();
       return;
     }
     Optional<Sessions.Versionstamped> receipt = seen.entry.receiptOf(batch.id());
-    Invariant.check(receipt.isPresent(), "a live session's settled batch has a receipt");
+    if (receipt.isEmpty()) {
+      confirmLoss();
+      return;
+    }
     Invariant.check(
         receipt.get().receipt().sequence() == batch.id().sequence(),
         "a receipt stays until its batch has been answered");
     complete(seen.version, receipt.get());
+  }
+
+  /**
+   * A loss ends sessions by a marker, which may be newer than the version that settled the batch.
+   */
+  private void confirmLoss() {
+    context
+        .readRunner()
+        .read(
+            ReadRunner.FRESH,
+            listener::isAwaitingResult,
+            view -> Failover.sessionsEndedThrough(view.get(ChangeStream.markers())),
+            ended -> {
+              Invariant.check(
+                  batch.id().epoch() <= ended, "a live session's settled batch has a receipt");
+              listener.lost();
+            });
   }
 
   /** The same for a receipt that is at hand, whose transaction the version includes. */
