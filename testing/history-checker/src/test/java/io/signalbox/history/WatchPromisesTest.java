@@ -227,6 +227,28 @@ class WatchPromisesTest {
   }
 
   @Test
+  void aSpentWatchMayFireAgainOnlyAfterATimeoutOfRequestsWithoutAList() {
+    assertCaught(
+        RESUMABLE, (script, lie) -> askWithoutAList(script, ClientKind.NODE, lie ? 3 : 4, 1));
+    assertCaught(
+        RESUMABLE,
+        (script, lie) -> askWithoutAList(script, lie ? ClientKind.JAVA : ClientKind.GO, 4, 1));
+    assertCaught(
+        RESUMABLE, (script, lie) -> askWithoutAList(script, ClientKind.GO, 4, lie ? 2 : 1));
+  }
+
+  private static void askWithoutAList(Script script, ClientKind kind, int seconds, int repeats) {
+    Peer watcher = heardThenReconnected(script, kind);
+    for (int second = 0; second < seconds; second++) {
+      script.pass(Duration.ofSeconds(1));
+      watcher.send(Step.read(OpCode.EXISTS, "/other", false));
+    }
+    for (int i = 0; i < repeats; i++) {
+      watcher.hears(CREATED, "/n", 2);
+    }
+  }
+
+  @Test
   void aPersistentWatchGetsAgainWhatItsHandshakeHasConfirmed() {
     assertCaught(
         ORDERED,

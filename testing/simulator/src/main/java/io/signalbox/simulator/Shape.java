@@ -110,8 +110,8 @@ record Shape(
         usesBulkLoop ? dice.scaled(2, 8) : ServerTuning.DEFAULTS.lightAccesses(),
         dice.millis(200, 10_000),
         dice.millis(500, 10_000),
-        // That is some six watches, so that many lists come in pieces.
-        160);
+        // The less is some six watches, so that many lists come in pieces.
+        dice.oneIn(3) ? ServerTuning.DEFAULTS.listPieceBytes() : 160);
   }
 
   private static StoreTuning drawStoreTuning(Dice dice) {

@@ -53,6 +53,28 @@ final class Connection {
         : Session.NEVER;
   }
 
+  /**
+   * Whether by this time its server may have waited a timeout for its list of watches, or for a
+   * further piece. Nothing then tells which watches the client still holds.
+   */
+  boolean leftItsListInDoubtBy(long nanos) {
+    if (!opened.kind().listsLate() || handshake.getSessionId() == 0) {
+      return false;
+    }
+    double patienceNanos = Pongs.CLOCK_TOLERANCE * session.timeoutNanos;
+    long sinceNanos = handshakeNanos;
+    for (Call call : calls) {
+      if (call.request.watches() != null) {
+        long untilNanos = call.reply == null ? nanos : Math.min(nanos, call.answeredNanos);
+        if (untilNanos - sinceNanos > patienceNanos) {
+          return true;
+        }
+        sinceNanos = call.sentNanos;
+      }
+    }
+    return sinceNanos == handshakeNanos && nanos - sinceNanos > patienceNanos;
+  }
+
   @Override
   public String toString() {
     return "%s client %d, connection %d to %s"

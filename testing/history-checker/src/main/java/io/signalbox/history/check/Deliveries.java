@@ -2,6 +2,7 @@ package io.signalbox.history.check;
 
 import io.signalbox.history.ClientKind;
 import io.signalbox.history.Event;
+import io.signalbox.history.PersistentWatch;
 import io.signalbox.history.Request.WatchList;
 import io.signalbox.history.Watch;
 import io.signalbox.history.check.Connection.Notice;
@@ -39,6 +40,11 @@ final class Deliveries {
 
   /** Watches that the server may hold though the client does not. Their events do no harm. */
   private final Map<Watch, Integer> strays = new HashMap<>();
+
+  private final Set<Watch> everAsked = new HashSet<>();
+
+  /** Those of earlier connections that have not fired on this one. */
+  private final Set<Watch> inDoubt = new HashSet<>();
 
   private final Set<Event> received = new HashSet<>();
   private final List<Fired> firedAtRelay = new ArrayList<>();
@@ -93,6 +99,7 @@ final class Deliveries {
 
   private void reconnect() {
     repeatZxid = 0;
+    inDoubt.addAll(everAsked);
     long pieces = connection.calls.stream().filter(call -> call.request.watches() != null).count();
     if (pieces > 1) {
       verdict.count("watch lists in several packets");
@@ -216,6 +223,7 @@ final class Deliveries {
       onUnwantedEvent(notice, isRepeat);
       return;
     }
+    inDoubt.removeAll(fired.stream().map(Held::watch).toList());
     eventsSinceReply++;
     verdict.exercised(Promise.ORDERED);
     long zxid = event.zxid();
@@ -255,7 +263,9 @@ final class Deliveries {
     boolean resumed = connection != session.connections.getFirst();
     Watch stray =
         Watch.firedBy(notice.event()).stream().filter(strays::containsKey).findAny().orElse(null);
-    if (isRepeat || (stray == null && !notice.event().path().equals("/"))) {
+    if (isForced(notice)) {
+      verdict.count("spent watches fired again for want of a list");
+    } else if (isRepeat || (stray == null && !notice.event().path().equals("/"))) {
       report(
           resumed ? Promise.RESUMABLE : Promise.EVENT_FIRST,
           notice,
@@ -264,6 +274,21 @@ final class Deliveries {
       strays.computeIfPresent(stray, (_, count) -> count == 1 ? null : count - 1);
       verdict.count("events for stray watches");
     }
+  }
+
+  /** A server that cannot tell whether a watch is spent must fire it, or it might lose an event. */
+  private boolean isForced(Notice notice) {
+    return notice.event().zxid() > Math.max(replyZxid, connection.handshake.getLastZxidSeen())
+        && connection.leftItsListInDoubtBy(notice.nanos())
+        && (inDoubt.removeAll(Watch.firedBy(notice.event())) || onceAddedAWatchFor(notice.event()));
+  }
+
+  private boolean onceAddedAWatchFor(Event event) {
+    return session.connections.stream()
+        .takeWhile(it -> it != connection)
+        .flatMap(it -> it.calls.stream())
+        .filter(it -> it.request.op() == OpCode.ADD_WATCH)
+        .anyMatch(it -> PersistentWatch.of(it.request).isFiredBy(event.type(), event.path()));
   }
 
   private void checkIsOwed(Notice notice, Held watch) {
@@ -319,6 +344,7 @@ final class Deliveries {
 
   private void hold(Held watch) {
     held.put(watch.watch(), watch);
+    everAsked.add(watch.watch());
     if (watch.owed() != null) {
       byDueZxid.add(watch);
     }
@@ -326,6 +352,7 @@ final class Deliveries {
 
   private void stray(Watch watch) {
     strays.merge(watch, 1, Integer::sum);
+    everAsked.add(watch);
   }
 
   private Promise promiseOf(Held watch) {

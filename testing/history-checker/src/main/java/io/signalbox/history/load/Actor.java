@@ -193,8 +193,8 @@ final class Actor implements Client.Owner {
     caller = new Caller(factory, tap, this);
     locker = new Locker(loop, caller, LOCK_HOLD);
     candidate = new Locker(loop, caller, TERM_OF_OFFICE);
-    rarerMoves =
-        new RarerMoves(caller, moves, paths, kind != ClientKind.KAZOO && random.nextBoolean());
+    boolean hasAddWatch = kind != ClientKind.KAZOO && kind != ClientKind.NODE;
+    rarerMoves = new RarerMoves(caller, moves, paths, hasAddWatch && random.nextBoolean());
     isNewSession = true;
     onlyWatches = random.nextInt(8) == 0;
     persistent.clear();

@@ -32,8 +32,9 @@ import org.apache.zookeeper.proto.ConnectRequest;
 import org.apache.zookeeper.proto.ConnectResponse;
 
 /**
- * A session that pings, gives up and reconnects as the Java, kazoo or Go client does. Unlike the
- * Java client it never declares itself expired, so the history always has the server's word.
+ * A session that pings, gives up and reconnects as the Java, kazoo, Go or Node.js client does.
+ * Unlike the Java client it never declares itself expired, so the history always has the server's
+ * word.
  */
 public final class WireClient implements Client {
   private static final int MAX_BACKOFF_MILLIS = 500;
@@ -42,12 +43,13 @@ public final class WireClient implements Client {
   /** The frame of a piece of a watch list, but for its paths and its persistent watches. */
   private static final int PIECE_HEAD_BYTES = 28;
 
-  private static final int MAX_GO_LIST_DELAY_MILLIS = 10;
+  private static final int MAX_LIST_DELAY_MILLIS = 10;
 
-  /** Go sends its list from a goroutine, which one time in so many is held up for longer. */
-  private static final int GO_LISTS_PER_STALL = 8;
+  /** One in so many of the lists that go among other requests is held up for longer. */
+  private static final int LISTS_PER_STALL = 8;
 
-  private static final int MAX_GO_STALL_MILLIS = 1500;
+  /** Go waits for the answer to its handshake so many times as long as for any other frame. */
+  private static final int GO_HANDSHAKE_PATIENCE = 10;
 
   private final Loop loop;
   private final Network network;
@@ -66,7 +68,7 @@ public final class WireClient implements Client {
   private byte[] password = new byte[16];
   private long lastZxid;
   private int serverIndex;
-  private int nextXid = 1;
+  private int nextXid;
   private Attempt attempt;
   private boolean dozing;
   private boolean ended;
@@ -79,8 +81,9 @@ public final class WireClient implements Client {
     this.kind = kind;
     this.random = random;
     this.owner = owner;
+    nextXid = kind == ClientKind.NODE ? 0 : 1;
     servers = load.servers();
-    listPieceBytes = load.listPieceBytes();
+    listPieceBytes = kind == ClientKind.NODE ? Integer.MAX_VALUE : load.listPieceBytes();
     timeout = load.sessionTimeout();
     serverIndex = random.nextInt(servers.size());
     loop.execute(this::connect);
@@ -198,6 +201,7 @@ public final class WireClient implements Client {
     private boolean welcomed;
     private boolean loggedIn;
     private boolean awaitingPong;
+    private boolean arePingsBehindList;
     private long lastSentNanos = loop.nowNanos();
     private long lastReceivedNanos = loop.nowNanos();
     private long lastPingNanos = loop.nowNanos();
@@ -208,7 +212,7 @@ public final class WireClient implements Client {
               own -> network.connect(loop, servers.get(serverIndex), Frames.MAX_BYTES, own),
               new RecordWriter(),
               new ConnectRequest(0, lastZxid, (int) timeout.toMillis(), sessionId, password, false),
-              kind != ClientKind.GO,
+              !kind.listsLate(),
               this);
     }
 
@@ -221,9 +225,15 @@ public final class WireClient implements Client {
     void keepAlive() {
       long nowNanos = loop.nowNanos();
       long thirdNanos = timeout.toNanos() / 3;
-      boolean isPingDue =
-          nowNanos - (kind == ClientKind.GO ? lastPingNanos : lastSentNanos) >= thirdNanos;
-      if (nowNanos - lastReceivedNanos >= 2 * thirdNanos
+      long idleSinceNanos =
+          switch (kind) {
+            case GO -> lastPingNanos;
+            case NODE -> Math.max(lastSentNanos, lastReceivedNanos);
+            default -> lastSentNanos;
+          };
+      boolean isPingDue = nowNanos - idleSinceNanos >= thirdNanos && !arePingsBehindList;
+      long patience = kind == ClientKind.GO && !welcomed ? GO_HANDSHAKE_PATIENCE : 1;
+      if ((kind != ClientKind.NODE && nowNanos - lastReceivedNanos >= patience * 2 * thirdNanos)
           || (kind == ClientKind.KAZOO && isPingDue && awaitingPong)) {
         connection.close();
       } else if (welcomed && isPingDue) {
@@ -293,10 +303,12 @@ public final class WireClient implements Client {
 
     void begin() {
       Deque<Request> pieces = watchListPieces();
-      if (kind == ClientKind.GO) {
-        boolean stalls = random.nextInt(GO_LISTS_PER_STALL) == 0;
-        int stallMillis = (int) Math.min(MAX_GO_STALL_MILLIS, timeout.toMillis() / 2);
-        sendAmongOtherRequests(pieces, stalls ? stallMillis : MAX_GO_LIST_DELAY_MILLIS);
+      if (kind.listsLate()) {
+        boolean stalls = !pieces.isEmpty() && random.nextInt(LISTS_PER_STALL) == 0;
+        // Either the queue that also holds the pings is slow, or only Go's goroutine for the list.
+        arePingsBehindList = stalls && (kind == ClientKind.NODE || random.nextBoolean());
+        int stallMillis = (int) timeout.toMillis() * (arePingsBehindList ? 3 : 1) / 2;
+        sendAmongOtherRequests(pieces, stalls ? stallMillis : MAX_LIST_DELAY_MILLIS);
       } else {
         pieces.forEach(piece -> send(Frame.SET_WATCHES_XID, piece, _ -> {}));
       }
@@ -308,10 +320,11 @@ public final class WireClient implements Client {
           Duration.ofMillis(random.nextInt(maxDelayMillis)),
           () -> {
             if (attempt == this && !pieces.isEmpty()) {
+              arePingsBehindList = false;
               send(
                   nextXid++,
                   pieces.remove(),
-                  _ -> sendAmongOtherRequests(pieces, MAX_GO_LIST_DELAY_MILLIS));
+                  _ -> sendAmongOtherRequests(pieces, MAX_LIST_DELAY_MILLIS));
             }
           });
     }

@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
 public final class Workload {
   private static final List<ClientKind> KINDS =
       List.of(
-          ClientKind.JAVA, ClientKind.GO, ClientKind.OFFICIAL, ClientKind.JAVA, ClientKind.KAZOO);
+          ClientKind.JAVA, ClientKind.GO, ClientKind.OFFICIAL, ClientKind.NODE, ClientKind.KAZOO);
 
   /** Past its timeout by this much, a session must be gone, so a late cleanup has time to show. */
   private static final Duration LONG_ABSENCE = Duration.ofSeconds(7);
@@ -141,6 +141,9 @@ public final class Workload {
     ClientKind kind = KINDS.get(number % KINDS.size());
     if (kind == ClientKind.OFFICIAL && officialClients == null) {
       kind = inPlaceOfOfficial;
+    } else if (kind == ClientKind.NODE && load.listPieceBytes() < Load.STOCK_PIECE_BYTES) {
+      // It draws repeats if its list is as long as a full piece, which here many lists are.
+      kind = ClientKind.JAVA;
     }
     Tap tap = new Tap(network, recorder, number, kind);
     return new Actor(number, kind, factory(kind), tap, loop, paths);
