@@ -10,9 +10,9 @@
 
 | Test | What it no longer checked | What makes it as strict | Outcome |
 |---|---|---|---|
-| `EventBudgetTest.aModestListener…` | That a folded event comes once to two overlapping watches. | List both on every connection. | Open. |
-| `EventBudgetTest.copiesGoWhen…`, `replayedLastEvents…` | A connection that never reads. | Keep that input: the event arrives, and the copies stay within the budget. | Open. |
-| `LateWatchListTest`, two tests | They demand a repeat. The owner chose that, but no test showed the right behaviour. | Keep one old assertion, expected to fail. | Open. |
+| `EventBudgetTest.aModestListener…` | That a folded event comes once to two overlapping watches. | List both on every connection. | Done. |
+| `EventBudgetTest.copiesGoWhen…`, `replayedLastEvents…` | A connection that never reads. | Keep that input: the event arrives, and the copies stay within the budget. | Done: the copies go, and that client expires. |
+| `LateWatchListTest`, two tests | They demand a repeat. The owner chose that, but no test showed the right behaviour. | Keep one old assertion, expected to fail. | Done. |
 | `WatchTest.aPieceThatWaitsForTheLease…` | A wait of 7 s. It had become 3 s. | A longer T, and the old wait. | Done: 7 s, at T = 30 s. |
 | `SaslTest.butAJavaClient…` | A pause of 3 s. Only a comment said that it is now answered. | Assert that answer. | Done. |
 | `BacklogTest.aCClientWhichNeverPings…` | T = 4 s. | Bring the case back. | Done, and expected to fail. |
@@ -23,7 +23,7 @@
 
 | Test | The doubt | What settles it | Outcome |
 |---|---|---|---|
-| `EventRetentionTest.theNewestEvents…`, `behindALongReply…` | After a move, the first demands that a session is served with at most 299 of its 1,103 events, though there is no proxy. The guide no longer admits that loss. The second accepts 50 of 500. | Demand all events, or an expiry. | It is a bug. A test that demands all is expected to fail, and the first no longer demands a loss. The second is open. |
+| `EventRetentionTest.theNewestEvents…`, `behindALongReply…` | After a move, the first demands that a session is served with at most 299 of its 1,103 events, though there is no proxy. The guide no longer admits that loss. The second accepts 50 of 500. | Demand all events, or an expiry. | It was [a bug](bug-time-passed-for-a-receipt.md). Both now demand all. |
 | `ForcedSkipTest.aNodeThatReturnsInTheMoment…` | It aims at a race 1.2 to 1.5 s after a force whose timing has changed, and passes if it misses. | Try more moments, or assert that both outcomes occur. | It tries every 50 ms of the first 2 s. |
 
 ## Weaker by the owner's order

@@ -1,6 +1,6 @@
 # An event on a slow link was lost at a reconnect
 
-2027-01-06 · current
+2027-01-06 · replaced in part by [Time passed for a receipt of events](bug-time-passed-for-a-receipt.md)
 
 **How it showed.** An event waited behind older replies on a slow link, while the client went on pinging. The link broke, the client was back in two seconds, and it never heard of a create and delete.
 

@@ -1,6 +1,6 @@
 # Old events came again at every reconnect
 
-2027-01-05 · current
+2027-01-05 · replaced by [Time passed for a receipt of events](bug-time-passed-for-a-receipt.md)
 
 **How it showed.** A client with a persistent watch that only listened got its last hundred events again at each reconnect, even hours later. Version 0.2 repeated only the last few timeouts' events.
 

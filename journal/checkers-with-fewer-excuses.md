@@ -19,7 +19,7 @@
 
 The recorder had reset every link whose frames it dropped, which hid the events that a drain lost behind a proxy. It now closes two in three in order.
 
-## Harder clients, which are not in the recorder yet
+## Harder clients
 
 In a trial, one client in five behaved like Node.js. Lists were held up for 1.5 T in place of 1.5 s, and Go waited 20T/3 for the answer to its handshake.
 
@@ -30,12 +30,14 @@ In a trial, one client in five behaved like Node.js. Lists were held up for 1.5 
 | The same | 1 | Three pings ended Go's list while its piece was still unanswered, so a reply passed older events. |
 | Three runs on real processes | 1 | After a crash and T without a list, Node.js got an event for a `getData` that had found no node, and so had set no watch. |
 
-Both causes with Go have been fixed. The last one is open, and would fail builds at random, which keeps these clients out.
+Both causes with Go have been fixed. The last one kept these clients out until [it was fixed too](bug-an-event-came-for-a-watch-that-was-never-set.md). Then 150 seeds of 150 passed.
 
 Where a server has waited T for a list, it must fire a watch that may be spent, or risk losing an event. The trial's checker allowed just that, once for each one-shot watch and connection.
 The first form of this rule counted any T of requests without a piece, and so would have excused every old connection of Go.
 
 Node.js draws the same repeats at once if its list is within a path of a full piece. At 160 bytes that is one seed in seven. It could be known by its first xid, but a list would then end by a guess at the library, and a wrong guess puts a reply before its event.
+
+A false alarm came up on the way. A cleanup's zxid is known only within a stretch, and the checker put it at the end, after a login. It then demanded an event that the ACL had rightly withheld (`AccessTest.soMayOneThatLoggedInWhileACleanupWasUnseen`).
 
 ## What is still excused
 
@@ -43,4 +45,4 @@ The [guide](../docs/checking.md#what-it-allows) lists it. The fixed seeds are ot
 That keeps in the allowance for three slow commits, the 2T/3 of an early welcome, the edges of an outage, and the limit of 1 s on holding the expirer's calls. Each should go with its bug.
 Clients that cut a list short are only in `WatchListTest`, for the same reason.
 
-Two stricter checks are kept as patches, since open bugs would make them fail at random: [Node.js and long stalls](checking-with-node-and-long-stalls.patch), and [slow disks and early answers](checking-slow-disks-and-early-answers.patch), which was never compiled in that form.
+A stricter check is kept as a patch, since open bugs would make it fail at random: [slow disks and early answers](checking-slow-disks-and-early-answers.patch), which was never compiled in that form.

@@ -1,6 +1,6 @@
 # One horizon for the events that are kept
 
-2027-01-08 · current
+2027-01-08 · replaced in part by [Time passed for a receipt of events](bug-time-passed-for-a-receipt.md)
 
 ## Problem
 
