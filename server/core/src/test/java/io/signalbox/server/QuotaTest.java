@@ -33,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Quotas are exact, and cause hardly a conflict while they have room. */
 class QuotaTest {
@@ -258,6 +259,34 @@ class QuotaTest {
     assertThat(client.outcomes(set(LIMITS, "countHardLimit=2"), oneMore)).containsOnly(OK);
     assertThat(client.outcomes(oneMore, delete(LIMITS), oneMore))
         .containsExactly(QUOTA_EXCEEDED, OK, OK);
+  }
+
+  @Test
+  void soIsALaterStepOfTheSameMulti() {
+    setQuota("countHardLimit=1");
+    Op oneMore = create("/q/n-", SEQUENTIAL);
+    client.call(multi(set(LIMITS, "countHardLimit=2"), oneMore));
+    client.call(multi(set(LIMITS, "countHardLimit=3"), oneMore, oneMore));
+    client.call(multi(delete(LIMITS), oneMore));
+
+    assertThat(client.call(exists("/q", false)).stat().getNumChildren()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("A count that outlasts its version cannot tell which writes it has seen.")
+  void aNewQuotaOnABusySubtreeThatOutlastsItsVersionIsExact() {
+    plant(40, 200);
+    client.must(create("/q/z", PERSISTENT), create(STATS, PERSISTENT));
+    List<Hammer> hammers = List.of(new Hammer(rig, 1, n -> create("/q/z/" + n, PERSISTENT)));
+    rig.store.setMaxDelay(Duration.ofMillis(120));
+    int xid = client.send(create(LIMITS, ROOMY.getBytes(UTF_8), PERSISTENT));
+    while (!client.hasReply(xid) && client.isConnected()) {
+      Hammer.run(rig, hammers, Duration.ofMillis(100));
+    }
+    Hammer.settle(rig, hammers);
+
+    assertThat(usage())
+        .isEqualTo("count=%d,bytes=8000".formatted(8042 + hammers.getFirst().replies.size()));
   }
 
   @Test

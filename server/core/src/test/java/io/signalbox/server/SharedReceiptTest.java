@@ -19,6 +19,7 @@ import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes of several sessions that commit together, with one receipt, still happen exactly once. */
 class SharedReceiptTest {
@@ -91,6 +92,25 @@ class SharedReceiptTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void nothingIsRepeatedThoughTheHolderHasErasedItsReceipt(boolean byClosing) {
+    List<Integer> xids = setWhileTheHolderErasesItsReceipt(byClosing);
+
+    for (int i = 1; i < SESSIONS; i++) {
+      assertThat(statOf("/" + i).getVersion()).isEqualTo(1);
+      if (clients.get(i).isConnected() || clients.get(i).hasReply(xids.get(i))) {
+        assertThat(clients.get(i).reply(xids.get(i)).stat()).isEqualTo(statOf("/" + i));
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The only proof of their transaction has gone with its holder.")
+  void andTheOthersKeepTheirConnections() {
+    setWhileTheHolderErasesItsReceipt(true);
+
+    assertThat(clients.subList(1, SESSIONS)).allMatch(Client::isConnected);
+  }
+
+  private List<Integer> setWhileTheHolderErasesItsReceipt(boolean byClosing) {
     ModelStore.Hold hold = rig.store.holdNext(Rig.touching("/0"));
     List<Integer> xids = together(rig, clients, i -> set("/" + i, "x"));
     rig.await(hold::hasCaught);
@@ -109,11 +129,7 @@ class SharedReceiptTest {
     rig.server(0).process().resume();
     rig.runFor(Duration.ofSeconds(1));
 
-    for (int i = 1; i < SESSIONS; i++) {
-      assertThat(statOf("/" + i).getVersion()).isEqualTo(1);
-      assertThat(clients.get(i).hasReply(xids.get(i))).isFalse();
-      assertThat(clients.get(i).isConnected()).isFalse();
-    }
+    return xids;
   }
 
   @Test

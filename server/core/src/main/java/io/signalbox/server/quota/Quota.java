@@ -24,7 +24,7 @@ public record Quota(String path, Usage soft, Usage hard) {
 
   /** As the node {@code zookeeper_limits} sets it. */
   static Quota of(String path, Node limits) {
-    return parse(path, new String(Quotas.limits(limits), UTF_8));
+    return parse(path, limits.exists() ? new String(Quotas.limits(limits), UTF_8) : "");
   }
 
   /** As ZooKeeper's shell expects it in the node {@code zookeeper_stats}. */

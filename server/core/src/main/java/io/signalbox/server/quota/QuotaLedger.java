@@ -45,6 +45,9 @@ public final class QuotaLedger {
   /** The most by which it has grown each quota that has a hard limit, at any of its zxids. */
   private Map<Quota, Usage> peaks = Map.of();
 
+  /** The limits that it has set itself, by their paths. A deleted quota has none. */
+  private Map<String, Quota> ownLimits = Map.of();
+
   /** What was found in the subtrees on which it may set new quotas. */
   private Map<String, Usage> surveyed = Map.of();
 
@@ -73,7 +76,8 @@ public final class QuotaLedger {
       return limited.length() > Quotas.MAX_PATH_CHARS
           || cache.count(view) + newQuotas >= Quotas.MAX_QUOTAS;
     }
-    for (Quota quota : over(path)) {
+    for (Quota stored : over(path)) {
+      Quota quota = ownLimits.getOrDefault(stored.path(), stored);
       Usage change = Usage.of(after).minus(Usage.of(before));
       if (quota.restricts(change) && quota.refuses(change, usage(quota.path()))) {
         return true;
@@ -85,14 +89,13 @@ public final class QuotaLedger {
   /** Whether the change of a quota's node sets hard limits, other than there were. */
   public static boolean changesHardLimits(String limited, Node before, Node after) {
     Quota quota = Quota.of(limited, after);
-    return quota.isHard()
-        && !(before.exists() && Quota.of(limited, before).hard().equals(quota.hard()));
+    return quota.isHard() && !Quota.of(limited, before).hard().equals(quota.hard());
   }
 
   /** Whether such a change lowers a hard limit, or sets one where there was none. */
   public static boolean tightens(String limited, Node before, Node after) {
     Usage now = Quota.of(limited, after).hard();
-    Usage then = (before.exists() ? Quota.of(limited, before) : Quota.parse(limited, "")).hard();
+    Usage then = Quota.of(limited, before).hard();
     return now.nodes() < then.nodes() || now.bytes() < then.bytes();
   }
 
@@ -104,8 +107,10 @@ public final class QuotaLedger {
     if (before.exists() && after.exists() && before.content() == after.content()) {
       return false;
     }
-    if (before.exists() != after.exists() && Quotas.limitedBy(path).isPresent()) {
-      newQuotas += after.exists() ? 1 : -1;
+    if (Quotas.limitedBy(path).orElse(null) instanceof String limited) {
+      newQuotas += (after.exists() ? 1 : 0) - (before.exists() ? 1 : 0);
+      ownLimits = ownLimits.isEmpty() ? new HashMap<>() : ownLimits;
+      ownLimits.put(limited, Quota.of(limited, after));
     }
     List<Quota> counting = over(path);
     for (Quota quota : counting) {
