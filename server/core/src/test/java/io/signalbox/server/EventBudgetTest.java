@@ -164,7 +164,7 @@ class EventBudgetTest extends MovingWatcher {
   @Test
   void aFoldThatTakesAWholeRoundIsGivenUp() {
     listen(9, "/a");
-    listen(9, "/b");
+    crowd(9, addWatch("/b", true));
     watcher.must(create("/lock", EPHEMERAL), addWatch("/b", true));
     watcher.fallBehind();
     writer.must(times(500, i -> create("/b/" + i, PERSISTENT)));
@@ -175,6 +175,21 @@ class EventBudgetTest extends MovingWatcher {
     assertThat(storedBytes(rig)).as("of 2.4 MB").isLessThan(1_500_000);
     rig.store.setPartialOutage(_ -> false, _ -> false);
     assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/b")));
+  }
+
+  @Test
+  void whichCostsAListenerThatKeepsUpOnlyItsConnection() {
+    crowd(9, addWatch("/b", true));
+    watcher.must(addWatch("/b", true));
+    writer.must(times(500, i -> create("/b/" + i, PERSISTENT)));
+    rig.store.setPartialOutage(key -> key.toString().matches("(?s)[KL]/b.*"), _ -> false);
+    for (int second = 0; second < 200 && watcher.isConnected(); second++) {
+      rig.runFor(ofSeconds(1));
+    }
+    rig.store.setPartialOutage(_ -> false, _ -> false);
+
+    assertGetsTheNextEvent("/b");
+    assertThat(distinctEvents(watcher)).isEqualTo(501);
   }
 
   @Test

@@ -194,12 +194,17 @@ final class Retention {
     // Only a session whose persistent watches have events that are kept has to know.
     long takenBytes = lastEventZxid > droppedThrough ? client.takenBytes() : -1;
     boolean hurries = share.isStoreShortOfRoom();
-    if (toFold != null && isFoldDue()) {
-      // It has had a whole round, and holds back the shared feed.
-      shed(toFold);
-    }
     for (Round round : rounds) {
       takenThrough = round.sentBytes <= takenBytes ? round.delivered : takenThrough;
+    }
+    // A fold that has had a whole round holds back the shared feed.
+    if (toFold instanceof Round overdue && isFoldDue()) {
+      if (overdue.lastEvent > client.answeredZxid() && sendOn()) {
+        return;
+      }
+      shed(overdue);
+    }
+    for (Round round : rounds) {
       if (round.isOlderThan(LONGEST_LAG)
           || savedEvents > MAX_SAVED_EVENTS
           || (hurries && round.delivered <= takenThrough)) {
@@ -265,20 +270,28 @@ final class Retention {
         shed(round);
       }
     }
-    // A client that is far behind would not learn of the hang-up within its timeout.
-    boolean mayMove = !hasSentOn && last.lastEvent <= takenThrough && lastShed <= answered;
-    if (mayMove && (!hasRoom() || allEventBytes - followedBytes >= MAX_REPEATED_BYTES)) {
-      hasSentOn = true;
-      toFold = null;
-      share.keep(keptBytes());
-      LOG.info(
-          "Session 0x{} is made to reconnect, since too many events have followed its last request",
-          Long.toHexString(session));
-      client.sendOn();
-    } else if (!hasRoom()) {
+    boolean areTooMany = !hasRoom() || allEventBytes - followedBytes >= MAX_REPEATED_BYTES;
+    if (areTooMany && !sendOn() && !hasRoom()) {
       shed(last);
       share.keep(0);
     }
+  }
+
+  /** Tells whether it has. A client that is far behind would not learn of it within its timeout. */
+  private boolean sendOn() {
+    if (hasSentOn
+        || rounds.getLast().lastEvent > takenThrough
+        || lastShed > client.answeredZxid()) {
+      return false;
+    }
+    hasSentOn = true;
+    toFold = null;
+    share.keep(keptBytes());
+    LOG.info(
+        "Session 0x{} is made to reconnect, since too many events have followed its last request",
+        Long.toHexString(session));
+    client.sendOn();
+    return true;
   }
 
   /** Charges the session's share. */

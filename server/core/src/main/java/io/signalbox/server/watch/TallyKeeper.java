@@ -69,7 +69,7 @@ final class TallyKeeper {
   /** The zxid of the last list that is known to have had several pieces. */
   private long cutListZxid;
 
-  private boolean isNotingCutList;
+  private int cutListsToNote;
   private Loop.Timer nextReading = () -> {};
 
   TallyKeeper(Watcher watcher) {
@@ -148,14 +148,14 @@ final class TallyKeeper {
     long zxid = piece.relativeZxid();
     if (zxid > cutListZxid) {
       cutListZxid = zxid;
-      isNotingCutList = true;
+      cutListsToNote++;
       SessionUpdate update = new SessionUpdate(watcher);
       update.add(
           0, into -> context.tables().unconfirmed().noteCutList(connection.session(), zxid, into));
       update.commitForACall(
           client.cursor(),
           _ -> {
-            isNotingCutList = false;
+            cutListsToNote--;
             wake.run();
           });
     }
@@ -163,7 +163,7 @@ final class TallyKeeper {
 
   /** No piece may be answered meanwhile. */
   boolean isNotingCutList() {
-    return isNotingCutList;
+    return cutListsToNote > 0;
   }
 
   boolean mayAnswerAhead() {
