@@ -13,7 +13,7 @@
 | A set-back to before the first backup, and then a restore, went back. | The first backup named the tree, so their notes had different names. |
 
 **The rule.** Every loss skips `Margin.over` the time since the state that it keeps. That is a million, 150,000 a second up to 60 million, and 1,000 a second. A later loss that goes back at least as far covers a longer time, and so clears the first with no note.
-For that, each state must have a date and a name. Servers write the date once a second, and name a tree that has none (`Registrar`). A force and a set-back now share one `Settlement`, which raises counters in the format of 0.4. A counter's pzxid tells that it has been raised. At first two servers raised each twice, since additions do not conflict.
+For that, each state must have a date and a name. Servers write the date with their ticks, and name a tree that has none (`Registrar`). A force and a set-back now share one `Settlement`, which raises counters in the format of 0.4. A counter's pzxid tells that it has been raised. At first two servers raised each twice, since additions do not conflict.
 
 | Other option | Verdict |
 |---|---|
@@ -21,7 +21,16 @@ For that, each state must have a date and a name. Servers write the date once a 
 | The top rate for all of the lost time. | That passes 2^31 in four hours. |
 | Only take the force's extra hour away. | That would repeat names after 33 s of a storm, to mend a rarer fault. |
 
-**Cost.** A loss of over 400 s takes 60 million more names, of 2,147 million. A force in the format of 0.4 rewrites every node before anybody is served, and changes its pzxid. So a forced promotion in that format rewrites them after 24 s, not an hour. Each server makes one more commit a second.
+**Cost.** A loss of over 400 s takes 60 million more names, of 2,147 million. A force in the format of 0.4 rewrites every node before anybody is served, and changes its pzxid. So a forced promotion in that format rewrites them after 24 s, not an hour. At first the date had a commit of its own, which upset four tests of other things.
+
+## Found by models that tested the real processes
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A container's first names came again after a forced promotion. | An unused container gets no lead, and the offset was only for later parents. | Every parent gets an offset. |
+| A planned promotion set names back by 83 million, if the standby's nodes ran 0.4. | The primary's offsets were passed on as a marker, which 0.4 ignores. | They go into the counters. |
+| A third force, from the first one's disk, gave lower zxids than the second. | The second allowed for FoundationDB's recoveries, and so lay above the ceiling. | A force goes to the ceiling, unless the tree may have passed that. |
+| After a force, a lock was granted 17 s into its holder's 40. | Only timeouts above the default were noted, and the settling server had a shorter one. | Each server notes its own. |
 
 ## What no rule can mend
 

@@ -175,6 +175,7 @@ public final class Timekeeper {
     } else {
       expiry.tick(self, loadExchange.load(), OptionalLong.of(wallClock.ownMillis()), tick);
     }
+    transfers.writeDate(tick);
     // One that was only slow puts itself back with its next tick.
     departed.forEach(member -> expiry.evict(member, tick));
     departed = List.of();

@@ -80,7 +80,7 @@ class OldBackupTest {
         assertThat(client.getData("/jobs", false, stat)).asString().isEqualTo("set once");
         assertThat(stat.getCzxid()).isEqualTo(czxid);
         assertThat(stat.getMtime()).isEqualTo(mtime);
-        assertThat(stat.getCversion()).isEqualTo(3);
+        assertThat(stat.getCversion()).isEqualTo(3 + 2 * 100);
         assertThat(client.getChildren("/jobs", false)).hasSize(3);
         assertThat(client.create("/jobs/", null, OPEN_ACL_UNSAFE, CreateMode.PERSISTENT_SEQUENTIAL))
             .isEqualTo("/jobs/0000000103");
