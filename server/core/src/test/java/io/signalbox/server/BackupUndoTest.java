@@ -29,6 +29,8 @@ import org.junit.jupiter.api.Test;
 class BackupUndoTest {
   private static final Author OPERATOR = new Author(Author.Kind.RESTORE, 0, "root", "host");
 
+  private static final String FIRST = "/q/0000000000";
+
   private final Rig rig = new Rig(1);
   private final Client client = rig.connect(0);
   private final ByteArrayOutputStream file = new ByteArrayOutputStream();
@@ -47,7 +49,9 @@ class BackupUndoTest {
     String last = submit("job3");
     deleteAll("/q");
 
-    assertThat(undo().run(null, _ -> {})).hasSize(4).allMatch(it -> it.verdict() == Verdict.CREATE);
+    assertThat(undo("/q").run(null, _ -> {}))
+        .hasSize(4)
+        .allMatch(it -> it.verdict() == Verdict.CREATE);
     assertThat(children("/")).doesNotContain("q");
     restore();
 
@@ -104,6 +108,45 @@ class BackupUndoTest {
     assertThat(children("/q")).hasSize(3002);
   }
 
+  @Test
+  void twoJobsWithoutDataDoNotShareTheirChildren() {
+    client.must(set(FIRST, ""));
+    backUp();
+    deleteAll("/q");
+    client.must(create("/q", PERSISTENT));
+    client.must(Client.setAcl(submit("")));
+
+    restore();
+
+    assertThat(children(FIRST)).isEmpty();
+    assertThat(children("/q/" + children("/q").getLast())).containsExactly("part");
+  }
+
+  @Test
+  void oneJobAloneNeitherBlocksItsQueueNorIsLeftOut() {
+    backUp();
+    deleteAll("/q");
+    client.must(create("/q", PERSISTENT));
+    var _ = submit("other");
+
+    assertThat(undo("/q/0000000001").run(OPERATOR, _ -> {})).hasSize(1);
+    var _ = submit("next");
+    assertThat(undo(FIRST).run(OPERATOR, _ -> {})).hasSize(2);
+
+    assertThat(jobs()).containsExactly("other", "job1", "job0", "next");
+  }
+
+  @Test
+  void noVersionFromAfterTheBackupComesAgain() {
+    backUp();
+    client.must(times(3, _ -> set(FIRST, "later")));
+    deleteAll("/q");
+
+    restore();
+
+    assertThat(client.call(Client.exists(FIRST, false)).stat().getVersion()).isGreaterThan(3);
+  }
+
   private void backUp() {
     Copy copy = new Copy(rig).finish();
     BackupWriter writer = new BackupWriter(file, copy.zxid.join());
@@ -112,15 +155,15 @@ class BackupUndoTest {
   }
 
   private void restore() {
-    var _ = undo().run(OPERATOR, _ -> {});
+    var _ = undo("/q").run(OPERATOR, _ -> {});
   }
 
-  private BackupUndo undo() {
+  private BackupUndo undo(String path) {
     return new BackupUndo(
         ChangeStreamTest.blockingStore(rig, rig.clientLoop),
         new BackupReader(new ByteArrayInputStream(file.toByteArray())),
-        "/q",
-        "/q",
+        path,
+        path,
         () -> Instant.ofEpochMilli(rig.now().toMillis()));
   }
 

@@ -11,6 +11,7 @@ import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.NameOffsets;
+import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.SequentialName;
 import io.signalbox.server.transfer.BackupReader;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,8 +72,11 @@ public final class BackupUndo {
   private record Decision(Result result, @Nullable Spare spare, Optional<PutBack> step) {}
 
   private final BlockingStore store;
+  private final Undo.Request request;
+
+  /** The path that was asked for, or its queue, whose counter may have to be raised. */
   private final String root;
-  private final String to;
+
   private final InstantSource clock;
   private final Subtree then;
   private final long backupMillis;
@@ -85,20 +90,24 @@ public final class BackupUndo {
   public BackupUndo(
       BlockingStore store, BackupReader backup, String path, String to, InstantSource clock) {
     this.store = store;
-    this.root = path;
-    this.to = to;
     this.clock = clock;
-    this.then = new Subtree(path);
+    this.request = new Undo.Request(path, to, backup.zxid(), Deletions.Choice.NONE, false, false);
+    this.root = request.isInPlace() ? request.widePath() : path;
+    this.then = new Subtree(root);
     long lastSet = 0;
     while (backup.hasNext()) {
-      Item item = backup.next();
-      then.add(item);
-      lastSet = item instanceof Item.Node node ? Math.max(lastSet, node.mtime()) : lastSet;
+      if (backup.next() instanceof Item.Node node) {
+        lastSet = Math.max(lastSet, node.mtime());
+        if (node.path().equals(root) || isAskedFor(node.path())) {
+          then.add(node);
+        }
+      }
     }
     backupMillis = backup.note().map(note -> note.begun().toEpochMilli()).orElse(lastSet);
     ephemerals = then.dropEphemerals();
-    var request = new Undo.Request(path, to, backup.zxid(), Deletions.Choice.NONE, false, false);
-    request.requireRestorable(then.nodes().keySet(), ephemerals);
+    request.requireRestorable(
+        then.nodes().keySet().stream().filter(this::isAskedFor).collect(Collectors.toSet()),
+        ephemerals);
 
     StreamState state = store.look(StreamState::in);
     if (state.isLoading() || state.format() == 0) {
@@ -135,7 +144,14 @@ public final class BackupUndo {
         batchBytes = Math.max(1, batchBytes / 4);
       }
     }
-    return decisions.values().stream().map(Decision::result).toList();
+    return decisions.values().stream()
+        .map(Decision::result)
+        .filter(it -> isAskedFor(it.path))
+        .toList();
+  }
+
+  private boolean isAskedFor(String path) {
+    return Subtree.contains(request.path(), path);
   }
 
   private List<String> firstOf(List<String> paths, int maxBytes) {
@@ -184,7 +200,7 @@ public final class BackupUndo {
   /** Under its own name and under any spare one, unless it has no parent. */
   private List<String> placesOf(String path) {
     if (path.equals(root)) {
-      return List.of(to);
+      return List.of(request.targetOf(root));
     }
     Decision parent = requireNonNull(decisions.get(Paths.parent(path)));
     List<String> places = new ArrayList<>();
@@ -213,8 +229,11 @@ public final class BackupUndo {
       return leaving(new Result(path, place, Verdict.STAYS_DELETED, false));
     } else if (now == null) {
       Spare spare = spareOf(path, old, nowMillis, Long.MAX_VALUE);
-      Highest next = old.numbers().next();
-      var numbers = new Highest(next.version(), next.aversion(), spare.first + spare.count);
+      var numbers =
+          new Highest(
+              above(old.numbers().version(), nowMillis),
+              above(old.numbers().aversion(), nowMillis),
+              spare.first + spare.count);
       PutBack step = old.creation(place, numbers, old.state().children().count() > 0, null);
       return new Decision(
           new Result(path, place, Verdict.CREATE, isRenamed), spare, Optional.of(step));
@@ -240,13 +259,24 @@ public final class BackupUndo {
       return Spare.NONE;
     }
     long counter = old(path).numbers().counter();
-    long margin = Leap.over(0, Duration.ofMillis(Math.max(0, ctime - backupMillis))).step(counter);
+    long margin = margin(counter, ctime);
     return new Spare(counter + margin, Math.min(counter, margin), offsets.of(czxid));
   }
 
-  /** A node that a restore has made has an aversion, whatever its data have become. */
-  private static boolean isAnother(PastNode now, PastNode old) {
-    return now.identity().aversion() == 0 && !Arrays.equals(now.data(), old.data());
+  private long margin(long number, long untilMillis) {
+    return Leap.over(0, Duration.ofMillis(Math.max(0, untilMillis - backupMillis))).step(number);
+  }
+
+  /** A version above those that can have followed the backup's. */
+  private int above(int version, long untilMillis) {
+    return Node.nextVersion((int) (version + margin(Math.max(0, version), untilMillis)));
+  }
+
+  /** A node that a restore has made is known by its aversion, whatever its data have become. */
+  private boolean isAnother(PastNode now, PastNode old) {
+    return now.identity().aversion() < above(old.identity().aversion(), backupMillis)
+        && !(old.canBeKnownBy(now.state().content().length())
+            && Arrays.equals(now.data(), old.data()));
   }
 
   private static boolean hasLapsed(PastNode node, long nowMillis) {

@@ -156,10 +156,9 @@ final class Namesakes {
     }
   }
 
-  /** Empty data say nothing of a job whose parts are its children. */
   private boolean mayBeAgain(String source, NodeChange.Created job) {
     PastNode old = requireNonNull(then.get(source));
-    return (job.data().length() > 0 || old.state().children().count() == 0)
+    return old.canBeKnownBy(job.data().length())
         && (Arrays.equals(old.data(), job.data().bytes())
             || laterData.getOrDefault(source, Set.of()).contains(checksum(job.data())));
   }

@@ -81,6 +81,14 @@ record PastNode(Node state, @Nullable Author creator) {
         formerPath);
   }
 
+  /**
+   * Whether the data can tell which job one is. Empty ones cannot, if this one's parts are its
+   * children.
+   */
+  boolean canBeKnownBy(int dataLength) {
+    return dataLength > 0 || state.children().count() == 0;
+  }
+
   boolean hasDataAndAclOf(PastNode other) {
     return Arrays.equals(data(), other.data())
         && Arrays.equals(identity().acl(), other.identity().acl());
