@@ -22,10 +22,8 @@ import java.util.stream.StreamSupport;
  * The items of a lost tree, with which to fill an empty store.
  *
  * @param zxid the moment that they show
- * @param date a time that the tree had reached by then
  */
-record Refill(
-    long zxid, Optional<Instant> date, Iterable<Item> items, Optional<BackupNote.Source> source) {
+record Refill(long zxid, Iterable<Item> items, Optional<BackupNote.Source> source) {
   /** Returns once the store serves them. The task runs before the store is changed. */
   Inventory load(
       Configuration configuration, Recovery.Plan intended, Runnable first, Report report) {
@@ -48,8 +46,6 @@ record Refill(
       Duration embargo = format < Release.FORMAT_0_4 ? Duration.ZERO : plan.embargo();
       Recovery.waitOut(plan.embargo().minus(embargo), report);
       inventory.noteEmbargo(Math.clamp(embargo.toMillis(), 0, Integer.MAX_VALUE));
-      date.filter(Instant.now()::isAfter)
-          .ifPresent(it -> inventory.noteSourceTime(it.toEpochMilli()));
       first.run();
       plan.leaveNote();
       RaisedItems raised = new RaisedItems(served.iterator(), plan, kept);

@@ -121,11 +121,7 @@ public final class RestoreCommand implements Runnable {
     Instant now = Instant.now();
     Recovery.Plan plan = recovery.plan(backup.get(), directory, cluster.configuration(), now);
     BackupReader head = backup.get();
-    return new Refill(
-            head.zxid(),
-            head.note().map(BackupNote::begun),
-            backup::get,
-            head.note().flatMap(BackupNote::source))
+    return new Refill(head.zxid(), backup::get, head.note().flatMap(BackupNote::source))
         .load(
             cluster.configuration(),
             plan,
@@ -162,10 +158,8 @@ public final class RestoreCommand implements Runnable {
                 cluster.configuration(),
                 now)
             .asOf(zxid);
-    Optional<Instant> date =
-        when.isZxid() ? Optional.empty() : Optional.of(Instant.ofEpochMilli(when.value()));
     Inventory inventory =
-        new Refill(zxid, date, tree.items(), Optional.empty())
+        new Refill(zxid, tree.items(), Optional.empty())
             .load(cluster.configuration(), plan, () -> {}, report);
     report.say("Restored and verified " + inventory);
   }

@@ -166,8 +166,7 @@ final class Keyspace {
 
   static final char READING = 'a';
   static final char VERSIONS_SEEN = 'b';
-  static final char ORIGIN = 'c';
-  static final char SOURCE = 'd';
+  // Releases before 0.5 may have left 'c' and 'd'.
   static final char DATE = 'e';
 
   static final char NODES_USED = 'a';

@@ -28,30 +28,6 @@ public final class StoreTime {
   /** The set that has this zxid had happened by that store time. */
   public record LastSet(long mzxid, long millis) {}
 
-  /** As of that commit, the wall clocks were so far ahead of the store time. Only 0.3 notes it. */
-  public record Origin(long versionstamp, long wallMillis) {}
-
-  /** The data of the load that ended with that commit show this time, by their source's clocks. */
-  public record Source(long versionstamp, long lastMillis) {}
-
-  public RangeRead<Optional<Origin>> origin() {
-    return value(
-        Keyspace.storeTime(Keyspace.ORIGIN),
-        value -> new Origin(versionstamps.get(value), value.getLong()));
-  }
-
-  public RangeRead<Optional<Source>> source() {
-    return value(
-        Keyspace.storeTime(Keyspace.SOURCE),
-        value -> new Source(versionstamps.get(value), value.getLong()));
-  }
-
-  /** Only in the transaction that ends a load. */
-  public void writeSource(long lastMillis, TransactionBuilder into) {
-    byte[] time = ByteBuffer.allocate(Long.BYTES).putLong(lastMillis).array();
-    into.add(new Mutation.SetVersionstampedValue(Keyspace.storeTime(Keyspace.SOURCE), 0, time));
-  }
-
   /** A wall clock's time through which the store has all of its tree's history. */
   public RangeRead<Optional<Long>> date() {
     return value(Keyspace.storeTime(Keyspace.DATE), ByteBuffer::getLong);

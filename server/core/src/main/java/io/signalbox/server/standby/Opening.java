@@ -64,7 +64,6 @@ record Opening(
                 random.nextLong(1, Long.MAX_VALUE), loss.embargoMillis(), tables, into);
           }
           StandbyTable.forgetOwnersAndPaces(into);
-          tables.storeTime().writeSource(state.millis(), into);
           branch.write(into);
           tables.importLock().open(state.zxid(), true, into);
         });

@@ -279,7 +279,6 @@ public final class BulkLoad {
           if (importLock.isLocked() || importLock.loadedZxid() != expected.zxid()) {
             requireOwn(importLock, builder);
             tables.importLock().open(expected.zxid(), isRestore, builder);
-            tables.storeTime().writeSource(expected.lastMillis(), builder);
             expected.ancestry().ifPresent(it -> it.write(builder));
             expected.seats().write(builder);
             if (expected.embargoMillis() > 0) {

@@ -34,9 +34,6 @@ public final class Inventory {
   private long ephemerals;
   private long children;
   private long sumOfHashes;
-  private long lastSetZxid;
-  private long lastSetMillis;
-  private long sourceMillis;
   private int embargoMillis;
   private TakenSeats seats = TakenSeats.NONE;
   private Listeners listeners = Listeners.NONE;
@@ -58,11 +55,6 @@ public final class Inventory {
 
   public long zxid() {
     return zxid;
-  }
-
-  /** Notes a time that the source had reached by that moment, by its own clock. */
-  public void noteSourceTime(long millis) {
-    sourceMillis = millis;
   }
 
   /** Notes what the store is to keep of the items' past. */
@@ -100,11 +92,6 @@ public final class Inventory {
 
   Optional<Ancestry> ancestry() {
     return ancestry;
-  }
-
-  /** The latest set counts, and not the latest time, which one wrong clock may have left. */
-  long lastMillis() {
-    return Math.max(sourceMillis, lastSetMillis);
   }
 
   /** Throws {@link TransferFailure} if no store could hold the item. */
@@ -201,10 +188,6 @@ public final class Inventory {
         isPast(node.czxid()) && isPast(node.mzxid()) && isPast(node.pzxid()),
         node,
         "it is newer than the rest, so a part of the log is missing");
-    if (node.mzxid() >= lastSetZxid) {
-      lastSetZxid = node.mzxid();
-      lastSetMillis = node.mtime();
-    }
     nodes++;
     children += node.children();
     if (node.owner() != 0) {

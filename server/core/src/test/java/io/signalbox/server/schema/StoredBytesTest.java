@@ -354,7 +354,6 @@ class StoredBytesTest {
         "Ages of a slice's long sessions",
         into -> expiry.publish(7, List.of(new ExpiryIndex.Age(OLD_ZXID, 2_000_000_000, 0)), into));
     show("The store time", into -> tables.storeTime().write(9000, Map.of(OLD_ZXID, 7000L), into));
-    show("The last time of a load's source", into -> tables.storeTime().writeSource(9000, into));
     show(
         "The store time of a set",
         into -> tables.storeTime().write("/a", new StoreTime.LastSet(OLD_ZXID, 7000), into));
