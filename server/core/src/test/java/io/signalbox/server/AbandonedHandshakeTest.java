@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A handshake that arrives after its client has given up on it, and one that only looks so. */
 class AbandonedHandshakeTest {
@@ -86,7 +87,21 @@ class AbandonedHandshakeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aWriteBehindAnAbandonedHandshakeForANewSessionNeverLands(boolean readsFirst) {
+    rig.network.delayNewLinks("server-2", ofSeconds(5));
+    assertThatItsWriteNeverLands(readsFirst);
+  }
+
+  /** As through a proxy that dials late, and keeps the client's close back. */
+  @Test
+  @ExpectedToFail(
+      value = "It looks just like a live client's start",
+      withExceptions = AssertionError.class)
+  void evenIfTheWholeConnectionWasHeldUp() {
     rig.network.cut("clients", "server-2");
+    assertThatItsWriteNeverLands(false);
+  }
+
+  private void assertThatItsWriteNeverLands(boolean readsFirst) {
     Client abandoned = new Client(rig, (int) TIMEOUT.toMillis());
     abandoned.pinging = false;
     abandoned.beginToConnect(2);
@@ -119,7 +134,18 @@ class AbandonedHandshakeTest {
   }
 
   @Test
-  void aNewClientThatWritesBehindItsHandshakeIsServedAtItsFirstPing() {
+  void aNewClientThatWritesBehindAPromptHandshakeNeedsNoPing() {
+    Client eager = new Client(rig, (int) TIMEOUT.toMillis());
+    eager.beginToConnect(2);
+
+    eager.must(set("/route", "eager"));
+
+    assertThat(rig.now().minus(eager.lastSent)).isLessThan(ofMillis(200));
+  }
+
+  @Test
+  void oneThatWritesBehindALateHandshakeIsServedAtItsFirstPing() {
+    rig.network.delayNewLinks("server-2", ofSeconds(5));
     Client eager = new Client(rig, (int) TIMEOUT.toMillis());
     eager.beginToConnect(2);
     int write = eager.send(set("/route", "eager"));

@@ -82,6 +82,9 @@ final class Connection extends Inbox implements Link.Receiver {
 
   private boolean hasWrittenAhead;
 
+  /** The first that this machine knew of its link. */
+  private long beganNanos = nowNanos();
+
   /** Whether a close of its session has come, be it decoded, backlogged or dropped. */
   private boolean hasAskedToClose;
 
@@ -144,6 +147,7 @@ final class Connection extends Inbox implements Link.Receiver {
     idlePings = hasShortHandshake && handshake.sessionId() != 0 ? new IdlePings(this) : null;
     isSessionUnused = handshake.sessionId() == 0;
     isNewAndUnwritten = isSessionUnused;
+    beganNanos += Math.min(0, heardNanos() - beganNanos);
     greeter.accept(this, handshake);
   }
 
@@ -370,6 +374,10 @@ final class Connection extends Inbox implements Link.Receiver {
 
   long nowNanos() {
     return registry.loop().nowNanos();
+  }
+
+  long ageNanos() {
+    return nowNanos() - beganNanos;
   }
 
   long heardNanos() {

@@ -164,7 +164,7 @@ final class Session extends StepQueue {
       isWatcherBusy = watcher.isBusy();
     }
     if (connection.takeHasWrittenAhead()) {
-      writeGate = new WriteGate(context.loop(), connection);
+      writeGate = WriteGate.ofNewSession(context.loop(), connection);
     }
     if (writeGate != null && writeGate.isOpen()) {
       writeGate = null;

@@ -9,8 +9,9 @@ import java.util.OptionalLong;
  * have given up on long ago. They go ahead once the client has shown that it read the answer. Then
  * this was its newest connection, and any later one fences it.
  *
- * <p>Nothing fences a new session, and its handshake does not show its age. So that is suspect
- * whenever a write was sent ahead of its answer.
+ * <p>Nothing fences a new session, so a write that was sent ahead of its answer is held too. But a
+ * live client does that at every start. So unless the answer was late, it is enough that the
+ * client's machine takes it: one that has given up has closed its socket.
  *
  * <p>A request shows nothing, since it may have been sent behind the handshake and be as late as
  * the network likes. A ping does, and a client that waits for a reply soon sends one.
@@ -19,10 +20,17 @@ final class WriteGate {
   /** A client that is still sending requests after this long is too busy ever to ping. */
   private static final Duration BUSY_AFTER = Duration.ofSeconds(1);
 
+  /** A client gives a handshake its timeout divided by its addresses, and seldom less than this. */
+  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
+
+  private static final int MANY_ADDRESSES = 8;
+  private static final Duration POLL = Duration.ofMillis(10);
+
   private final Loop loop;
   private final Liveness liveness;
   private final boolean mayBeGo;
   private OptionalLong heldSinceNanos = OptionalLong.empty();
+  private boolean hasTakenPromptWelcome;
 
   WriteGate(Loop loop, Connection connection) {
     this.loop = loop;
@@ -30,8 +38,36 @@ final class WriteGate {
     this.mayBeGo = connection.mayBeGo();
   }
 
+  static WriteGate ofNewSession(Loop loop, Connection connection) {
+    WriteGate gate = new WriteGate(loop, connection);
+    gate.awaitTaking(connection, false);
+    return gate;
+  }
+
+  /** A socket that has just been reset has nothing untaken either, so it looks once more. */
+  private void awaitTaking(Connection connection, boolean seemedTaken) {
+    long patienceNanos =
+        Math.max(LEAST_PATIENCE.toNanos(), liveness.timeoutNanos() / MANY_ADDRESSES);
+    if (connection.ageNanos() > patienceNanos) {
+      return;
+    }
+    loop.schedule(
+        POLL,
+        () -> {
+          if (!connection.isServing() || connection.isLinkClosed()) {
+            return;
+          }
+          if (seemedTaken) {
+            hasTakenPromptWelcome = true;
+            connection.flush();
+          } else {
+            awaitTaking(connection, connection.link.untakenBytes() == 0);
+          }
+        });
+  }
+
   boolean isOpen() {
-    return liveness.hasShownWelcome();
+    return hasTakenPromptWelcome || liveness.hasShownWelcome();
   }
 
   /**
