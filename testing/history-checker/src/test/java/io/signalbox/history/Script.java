@@ -10,7 +10,6 @@ import io.signalbox.wireclient.RecordWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.apache.jute.Record;
 import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.proto.ConnectRequest;
@@ -32,7 +31,6 @@ final class Script {
 
   final List<Entry> entries = new ArrayList<>();
   private final List<String> outages = new ArrayList<>();
-  private final List<Consumer<Checker>> commits = new ArrayList<>();
   private long nanos;
   private int connections;
   private int clients;
@@ -105,12 +103,6 @@ final class Script {
     entries.add(new Entry.FaultEnded(++nanos, name));
   }
 
-  /** Tells the checker of a commit that begins now. */
-  void commitTakes(Duration duration) {
-    long fromNanos = nanos;
-    commits.add(checker -> checker.noteCommit(fromNanos, fromNanos + duration.toNanos()));
-  }
-
   void undisturbed() {
     entries.add(new Entry.Undisturbed(++nanos));
   }
@@ -123,7 +115,6 @@ final class Script {
     Checker checker = new Checker();
     entries.forEach(checker);
     outages.forEach(checker::noteOutage);
-    commits.forEach(commit -> commit.accept(checker));
     return checker.verdict();
   }
 

@@ -15,7 +15,6 @@ import java.util.List;
 import org.apache.zookeeper.proto.CreateResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionPromisesTest {
@@ -40,7 +39,7 @@ class SessionPromisesTest {
           Peer owner = script.open();
           script.pass(Duration.ofSeconds(3));
           owner.reconnectIn(Duration.ofMillis(50));
-          script.pass(Duration.ofMillis(lie ? 2_616 : 2_617));
+          script.pass(Duration.ofMillis(lie ? 3_949 : 3_950));
           owner.isToldExpired();
         });
   }
@@ -108,28 +107,13 @@ class SessionPromisesTest {
         });
   }
 
-  /** The disks take 500 ms for a sync, which explains no commit of much over 1.5 s. */
-  @ParameterizedTest
-  @CsvSource({"1100, 9000", "1400, 9700", "4000, 10150"})
-  void onSlowDisksItMayStayForTheSlackAndThreeCommits(int commitMillis, int allowedMillis) {
+  @Test
+  void slowDisksExcuseNoLateCleanup() {
     assertCaught(
         PROMPT_CLEANUP,
         (script, lie) -> {
           ownEphemeral(script);
           script.beginSlowDisks();
-          script.commitTakes(Duration.ofMillis(commitMillis));
-          script.work(Duration.ofMillis(allowedMillis + (lie ? 100 : -100)), 100);
-          script.open().list("/d", 999, "e");
-        });
-  }
-
-  @Test
-  void aSlowCommitOnQuickDisksExcusesNothing() {
-    assertCaught(
-        PROMPT_CLEANUP,
-        (script, lie) -> {
-          ownEphemeral(script);
-          script.commitTakes(Duration.ofSeconds(4));
           script.work(Duration.ofMillis(lie ? 9100 : 8900), 100);
           script.open().list("/d", 999, "e");
         });

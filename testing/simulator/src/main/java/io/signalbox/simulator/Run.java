@@ -256,7 +256,6 @@ public final class Run {
     Checker checker = new Checker();
     trace.entries().forEach(checker);
     episodes.outages().forEach(checker::noteOutage);
-    world.slowCommits().forEach(it -> checker.noteCommit(it.fromNanos(), it.toNanos()));
     Verdict verdict = checker.verdict();
     for (Verdict.Violation violation : verdict.violations()) {
       // A run that was cut short has had no chance to recover.

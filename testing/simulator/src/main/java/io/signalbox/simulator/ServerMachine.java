@@ -103,7 +103,6 @@ final class ServerMachine extends Machine {
             nextHold(commitHoldOdds, maxHoldMillis)
                 .plus(maxHoldMillis == MAX_CLEANER_HOLD_MILLIS ? cleanupTime : Duration.ZERO),
         () -> nextHold(readHoldOdds, maxHoldMillis),
-        world::timeCommit,
         world.counters());
   }
 

@@ -20,7 +20,6 @@ final class TappedStore extends ForwardingStore {
   private final Loop loop;
   private final Supplier<Duration> commitHolds;
   private final Supplier<Duration> readHolds;
-  private final Supplier<Runnable> stopwatches;
   private final Counters counters;
 
   TappedStore(
@@ -28,13 +27,11 @@ final class TappedStore extends ForwardingStore {
       Loop loop,
       Supplier<Duration> commitHolds,
       Supplier<Duration> readHolds,
-      Supplier<Runnable> stopwatches,
       Counters counters) {
     super(store);
     this.loop = loop;
     this.commitHolds = commitHolds;
     this.readHolds = readHolds;
-    this.stopwatches = stopwatches;
     this.counters = counters;
   }
 
@@ -102,11 +99,8 @@ final class TappedStore extends ForwardingStore {
   }
 
   private Consumer<Outcome> countingAborts(Consumer<Outcome> done) {
-    Runnable stopwatch = stopwatches.get();
     return outcome -> {
-      if (outcome instanceof Outcome.Committed) {
-        stopwatch.run();
-      } else if (outcome instanceof Outcome.Aborted reason) {
+      if (outcome instanceof Outcome.Aborted reason) {
         counters.count("contract: commit " + reason);
       } else if (outcome instanceof Outcome.Unknown) {
         counters.count("contract: commit UNKNOWN");

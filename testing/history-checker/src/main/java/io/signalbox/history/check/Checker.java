@@ -27,11 +27,6 @@ public final class Checker implements Consumer<Entry> {
     transcript.outages.add(fault);
   }
 
-  /** Declares how long a commit took. That matters to a cleanup only while disks are slow. */
-  public void noteCommit(long fromNanos, long toNanos) {
-    transcript.commits.add(new Spans.Span(fromNanos, toNanos));
-  }
-
   /**
    * Whether the history ends as a workload's should: once all was calm, a new session only read,
    * and then closed.

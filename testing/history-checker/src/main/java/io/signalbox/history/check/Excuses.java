@@ -32,9 +32,6 @@ final class Excuses {
   /** The store's recovery takes some twenty syncs. */
   private static final int RECOVERY_SYNCS = 24;
 
-  /** No slow disk explains a commit of more than three syncs and their trips. */
-  private static final double MAX_SYNCS_OF_A_COMMIT = 3.1;
-
   private final Transcript transcript;
   private final List<Fault> outages;
 
@@ -92,22 +89,6 @@ final class Excuses {
   /** The time between two moments in which the expiry clock surely ran. */
   long agingNanos(long fromNanos, long toNanos) {
     return clockStops.nanosOutside(fromNanos, toNanos);
-  }
-
-  /** The longest that slow disks made a commit take between two moments, or zero if unknown. */
-  long slowestCommitNanos(long fromNanos, long toNanos) {
-    long slowestNanos = 0;
-    for (Fault fault : transcript.faults) {
-      long explainedNanos = (long) (MAX_SYNCS_OF_A_COMMIT * fault.began.reach().syncNanos());
-      long firstNanos = Math.max(fromNanos, fault.began.nanos());
-      long lastNanos = Math.min(toNanos, fault.endNanos);
-      for (Spans.Span commit : transcript.commits) {
-        if (Math.max(firstNanos, commit.fromNanos()) < Math.min(lastNanos, commit.toNanos())) {
-          slowestNanos = Math.max(slowestNanos, Math.min(commit.nanos(), explainedNanos));
-        }
-      }
-    }
-    return slowestNanos;
   }
 
   /** The time between two moments in which nothing kept a connection's server from serving. */

@@ -12,8 +12,6 @@ import java.util.Set;
 /** The promises about sessions: <i>no-early-expiry</i>, <i>prompt-cleanup</i> and <i>final</i>. */
 final class Lifetimes {
   private static final long CLEANUP_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final long SLACK_NANOS = Duration.ofMillis(1500).toNanos();
-  private static final int COMMITS_OF_A_CLEANUP = 3;
 
   private final Timeline timeline;
   private final Excuses excuses;
@@ -114,8 +112,7 @@ final class Lifetimes {
       }
       long heartbeatNanos = deliveredByNanos(sent.subList(0, i + 1));
       long silentNanos = excuses.agingNanos(Math.min(heartbeatNanos, toNanos), toNanos);
-      if (silentNanos > allowedNanos
-          && silentNanos > owner.timeoutNanos + slowCleanupNanos(heartbeatNanos, toNanos)) {
+      if (silentNanos > allowedNanos) {
         verdict.violated(
             Promise.PROMPT_CLEANUP,
             toNanos,
@@ -131,11 +128,6 @@ final class Lifetimes {
         return;
       }
     }
-  }
-
-  /** What the guide allows past the capacity. It is over 5 s only for commits of over 1.17 s. */
-  private long slowCleanupNanos(long fromNanos, long toNanos) {
-    return SLACK_NANOS + COMMITS_OF_A_CLEANUP * excuses.slowestCommitNanos(fromNanos, toNanos);
   }
 
   /** A heartbeat counts from when its frame reached a server, whatever befalls it after that. */

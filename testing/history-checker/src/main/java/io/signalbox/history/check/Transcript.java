@@ -22,16 +22,12 @@ import org.apache.zookeeper.proto.ConnectResponse;
 
 /** Turns frames into sessions, calls and events. A reply out of turn breaks <i>ordered</i>. */
 final class Transcript {
-  /** A server waits 50 ms for a resumption's commit, by a clock that may be coarse or fast. */
-  private static final long PROMPT_WELCOME_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-
   /** In the order of sending. */
   final List<Call> calls = new ArrayList<>();
 
   final List<Connection.Notice> notices = new ArrayList<>();
   final List<Fault> faults = new ArrayList<>();
   final Set<String> outages = new HashSet<>();
-  final List<Spans.Span> commits = new ArrayList<>();
   boolean isUndisturbed;
   long calmNanos = Session.NEVER;
 
@@ -155,10 +151,7 @@ final class Transcript {
     session.timeoutNanos =
         Math.min(session.timeoutNanos, TimeUnit.MILLISECONDS.toNanos(welcome.getTimeOut()));
     session.welcomedNanos = Math.max(session.welcomedNanos, connection.handshakeNanos);
-    // An answer that is ahead of its commit promises what any frame does: 2T/3.
-    boolean mayBeEarly = askedId != 0 && nanos - connection.handshakeNanos > PROMPT_WELCOME_NANOS;
-    long unsureNanos = mayBeEarly ? session.timeoutNanos / 3 : 0;
-    session.honouredNanos.add(connection.handshakeNanos - unsureNanos);
+    session.honouredNanos.add(connection.handshakeNanos);
     if (askedId == 0) {
       session.frames.add(new Session.Frame(nanos, connection));
       verdict.count("sessions");
