@@ -1,6 +1,6 @@
 # An early answer to a resumption
 
-2027-01-08 · current
+2027-01-08 · current, but its promise of 2T/3 was replaced by [An early answer to a resumption promised too little](bug-an-early-answer-promised-too-little.md)
 
 Only a third attempt is answered early now: see [Settled by the reconnect](settled-by-the-reconnect.md).
 

@@ -1,6 +1,6 @@
 # A lagging server dates a handshake late
 
-2027-01-06 · current
+2027-01-06 · replaced by [One slow server kept dead clients' locks](bug-one-slow-server-kept-locks.md)
 
 **How it shows.** The promise check had one server of three lose 30% of its packets. Of 219 dead clients' locks, three went at T + 5.1 to 5.4 s. Each client had died just after sending a handshake to that server.
 

@@ -1,6 +1,6 @@
 # A store that refused a third of its commits slowed the clock
 
-2027-01-05 · current
+2027-01-05 · replaced by [Dead clients' locks stayed while most calls failed](bug-locks-stayed-while-most-calls-failed.md)
 
 **How it showed.** On the model store, with a third of all commits refused, a dead client's lock of 40 s went 5 to 19 s after its timeout, while other clients were served. Neither real store was made to behave so.
 
