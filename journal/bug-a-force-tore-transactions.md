@@ -19,6 +19,7 @@
 
 **Fix.** The leader widens each forfeit to every partition, and to every bundle from the first lost one to the end of the log. Healthy replicas then go back to their checkpoints and replay up to there, as a returning node already did. A long stretch is given up from its end, 200,000 bundles at a time, so that every step leaves a state that once was. No test reaches that many.
 It does so only if every partition has a copy from before the loss. If not, the store goes on waiting, and `status` and the command say to start a lost node or restore a backup.
+A second model saw that the healthy set would checkpoint its way back away while it waited for the operator. So time alone makes no checkpoint due while a replica set is away.
 
 **Cost.** The healthy set's later writes are lost too. And where that set has checkpointed since, which under heavy load takes seconds, a force no longer helps. It used to serve a broken tree.
 A checkpoint that was under way at the notice can still replace the last old copy. The outcome is then that same message.

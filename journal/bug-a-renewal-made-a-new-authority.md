@@ -8,7 +8,7 @@
 
 **Cause.** A missing folder was taken for a first run. Every run also replaced `ca.crt`, which undid the first step of replacing an authority.
 
-**Fix.** Nothing is issued unless every certificate in the directory has its own authority beside it. That also covers `--client` alone, and another cluster's authorities. `--renew` needs the nodes' authority, so a mistyped `--dir` is refused too. A `ca.crt` that already has the authority is left as it is.
+**Fix.** Nothing is issued unless the authority that the directory's certificates of that kind trust is there. (At first both kinds had to match, and a second model found that this refused a renewal beside a company's own certificates for clients.) That also covers `--client` alone, and another cluster's authorities. `--renew` needs the nodes' authority, so a mistyped `--dir` is refused too. A `ca.crt` that already has the authority is left as it is.
 
 **Not chosen.** A node could refuse to reload a `ca.crt` that shares nothing with the one in use. But the files would be on its disk all the same, so that only moves the outage to the next restart. And it would refuse a renewed self-signed certificate.
 

@@ -48,6 +48,11 @@ final class Force {
     validUntilTicks = Math.max(ticks, SILENT_TICKS) + VALID_TICKS;
   }
 
+  /** This tick does not count towards its time, since what it would change cannot be told yet. */
+  void hold() {
+    validUntilTicks += isGiven() ? 1 : 0;
+  }
+
   boolean isGiven() {
     return ticks < validUntilTicks;
   }

@@ -246,7 +246,9 @@ public final class StoreNode {
       watchdog.tick(view, identity.node());
       parts.get().order().onView(view);
       parts.get().data().tick(view);
-      if (!view.mayHaveOnlyUnorderedData()) {
+      if (view.isLoading()) {
+        force.hold();
+      } else if (force.isGiven() && !view.hasOnlyUnorderedData()) {
         force.take(view.layout(), identity.node()).ifPresent(parts.get()::force);
       }
       if (view.layout().voters().contains(identity.node())) {

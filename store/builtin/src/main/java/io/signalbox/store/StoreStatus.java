@@ -164,7 +164,7 @@ public final class StoreStatus {
     List<Report> reports = view.stream().flatMap(it -> it.reports().values().stream()).toList();
     if (reports.isEmpty() || reports.stream().anyMatch(it -> it.data().equals(Report.Data.NONE))) {
       return Optional.empty();
-    } else if (view.orElseThrow().mayHaveOnlyUnorderedData()) {
+    } else if (view.orElseThrow().hasOnlyUnorderedData()) {
       return Optional.of(
               "No node that answers has a usable order log, and force-rejoin cannot make one. Start a"
                   + " node on a disk that has it, or restore a backup.")

@@ -64,9 +64,41 @@ class ForcedPrefixTest {
     assertThat(story.status().render()).contains("restore a backup");
   }
 
+  /** The nodes would stop, and ask for the last copies to be wiped. */
+  @Test
+  void norOneWhoseCheckpointsAreAllLaterThanThat() {
+    Story story = new Story(3, SimulatedCluster.TINY.withCheckpointBytes(32 << 10));
+    story.write(20);
+    story.cluster.losePower(2);
+    while (story.view().checkpointedByMajority() == 0) {
+      story.write(20);
+    }
+    damageOrderLogs(story, "order.log.000000000002");
+
+    assertThat(story.status().render()).contains("usable order log", "restore a backup");
+  }
+
+  @Test
+  void noCheckpointFallsDueByAgeWhileAReplicaSetIsAway() {
+    Story story = new Story(6, Story.NO_CHECKPOINTS);
+    story.write(30);
+    story.cluster.losePower(4);
+    story.cluster.losePower(5);
+    story.endClient();
+
+    story.letPass(61 * 60_000);
+
+    assertThat(story.view().data(0).fileRounds()).containsOnly(0L);
+  }
+
   private static Story damageOrderLogs(String file) {
     Story story = new Story(3, Story.NO_CHECKPOINTS);
     story.write(600);
+    damageOrderLogs(story, file);
+    return story;
+  }
+
+  private static void damageOrderLogs(Story story, String file) {
     story.cluster.crash();
     story.endClient();
     for (int node = 0; node < 2; node++) {
@@ -75,7 +107,6 @@ class ForcedPrefixTest {
       story.cluster.start(node);
     }
     force(story);
-    return story;
   }
 
   /** One replica misses some writes, and the other two then lose their disks. */

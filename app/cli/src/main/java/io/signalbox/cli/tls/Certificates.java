@@ -54,10 +54,10 @@ public final class Certificates {
   }
 
   /**
-   * Refuses unless every certificate that is here has its own authority beside it. Nobody would
-   * trust what another had signed, and that would show only at the next connection.
+   * Refuses unless the authority is the one that its certificates here trust. Nobody would trust
+   * what another had signed, and that would show only at the next connection.
    */
-  private void requireOwnAuthorities() throws IOException {
+  private void requireOwn(String wanted) throws IOException {
     if (!Files.exists(directory)) {
       return;
     }
@@ -66,7 +66,9 @@ public final class Certificates {
       for (Path each : issued) {
         Path authority =
             authoritiesDirectory().resolve(each.equals(clusterDirectory()) ? CLUSTER : CLIENTS);
-        if (Files.exists(each.resolve(TlsFiles.AUTHORITY))
+        // The other kind may be a company's own, unless all the authorities have been put away.
+        if ((authority.endsWith(wanted) || !Files.exists(authoritiesDirectory()))
+            && Files.exists(each.resolve(TlsFiles.AUTHORITY))
             && !Authority.isTrustedBy(authority, each)) {
           throw new CommandFailure(
               "the authority of %s is not in %s. Put it back, or give another --dir to begin anew"
@@ -96,7 +98,7 @@ public final class Certificates {
 
   private void issue(String authority, Path into, String name, List<String> hosts) {
     try {
-      requireOwnAuthorities();
+      requireOwn(authority);
       Authority.open(authoritiesDirectory().resolve(authority), "Signalbox " + authority)
           .issue(into, name, hosts, lifetime);
     } catch (IOException failure) {

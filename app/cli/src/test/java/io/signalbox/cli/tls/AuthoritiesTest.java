@@ -58,7 +58,21 @@ class AuthoritiesTest {
   }
 
   @Test
-  void andOneInAMistypedDirectory() {
+  void butNotOneOfTheNodesBesideACompanysCertificatesForClients() throws Exception {
+    var certificates = new Certificates(directory.resolve("tls"));
+    var company = new Certificates(directory.resolve("company"));
+    certificates.issueForCluster();
+    company.issueForServers(List.of("host"));
+    Files.move(company.serverDirectory(), certificates.serverDirectory());
+    TlsFiles before = TlsFiles.read(certificates.clusterDirectory());
+
+    certificates.issueForCluster();
+
+    assertThat(TlsFiles.read(certificates.clusterDirectory()).chain()).isNotEqualTo(before.chain());
+  }
+
+  @Test
+  void aRenewalInAMistypedDirectoryIsRefused() {
     var command = new CertificatesCommand();
     new CommandLine(command).parseArgs("--renew", "--dir", directory.resolve("tsl").toString());
 

@@ -171,13 +171,35 @@ public record GossipView(
   }
 
   /**
-   * Whether no node has an order log, though one may have data. The store would then begin empty. A
-   * lone node gets that far only if its operator has deleted the file that says so.
+   * Whether no order log reaches as far as the data. The store would then begin empty, or part from
+   * its only copies. A lone node gets that far only if its operator has deleted the file that says
+   * so.
    */
-  public boolean mayHaveOnlyUnorderedData() {
+  public boolean hasOnlyUnorderedData() {
+    long end = highestRound();
     return layout.members().size() > 1
-        && highestRound() == 0
-        && !reports.values().stream().allMatch(GossipView::hasNothing);
+        && (end == 0
+            ? !reports.values().stream().allMatch(GossipView::hasNothing)
+            : withNoCopyBefore(end + 1)
+                .anyMatch(
+                    it ->
+                        reports.keySet().stream()
+                            .anyMatch(node -> data(node).fileRound(it) > end)));
+  }
+
+  /** Whether some node has yet to say what its disk holds. */
+  public boolean isLoading() {
+    return reports.values().stream()
+        .filter(it -> it.obstacle().isEmpty())
+        .anyMatch(it -> it.order().equals(Report.Order.NONE) || it.data().equals(Report.Data.NONE));
+  }
+
+  /** Whether most replicas of some partition are away or behind. */
+  public boolean lacksAReplicaSet() {
+    return layout.placements().stream()
+        .map(Placement::replicas)
+        .distinct()
+        .anyMatch(nodes -> Planner.losesMajority(nodes, node -> !isKeepingUp(node)));
   }
 
   /** What keeps the store from using a format: a line for each member that lacks it, or may. */
@@ -219,10 +241,13 @@ public record GossipView(
 
   /** How many partitions no node could take back to just before this round. */
   public long partitionsWithNoCopyBefore(long round) {
+    return withNoCopyBefore(round).count();
+  }
+
+  private IntStream withNoCopyBefore(long round) {
     return IntStream.range(0, layout.partitions())
         .filter(
-            it -> reports.values().stream().noneMatch(report -> hasCopyBefore(report, it, round)))
-        .count();
+            it -> reports.values().stream().noneMatch(report -> hasCopyBefore(report, it, round)));
   }
 
   /** A partition that has had no checkpoint begins with the log. */

@@ -129,7 +129,7 @@ final class Checkpoints {
     mostDataBytesSinceDue = Math.max(mostDataBytesSinceDue, dataBytes());
     boolean isDue =
         sections.appendedWeight() >= dueSectionWeight
-            || isDueEarly()
+            || isDueEarly(newView)
             || applier.appliedWeight() - orderWeightWhenDue >= dueOrderBytes(newView)
             || newView.leadersLog().isFull();
     // A node that is catching up would checkpoint a round that is soon far behind, so it waits for
@@ -196,12 +196,16 @@ final class Checkpoints {
     return (long) (dueFactor * Math.min(own.checkpointOrderBytes(), heard.orderRoomBytes(own) / 4));
   }
 
-  private boolean isDueEarly() {
+  private boolean isDueEarly(GossipView heard) {
     long logged = sections.appendedWeight() - sectionWeightWhenDue;
     long dataBytes = dataBytes();
     long lightBytes = Math.max(dataBytes, context.tuning().checkpointBytes() / LIGHT_LOAD_FACTOR);
-    return (ticksSinceDue >= LIGHT_LOAD_TICKS && logged >= lightBytes)
-        || ticksSinceDue >= Math.max(MAX_AGE_TICKS, dataBytes / AGED_BYTES_PER_TICK) * dueFactor / 2
+    boolean isOld =
+        (ticksSinceDue >= LIGHT_LOAD_TICKS && logged >= lightBytes)
+            || ticksSinceDue
+                >= Math.max(MAX_AGE_TICKS, dataBytes / AGED_BYTES_PER_TICK) * dueFactor / 2;
+    // A force may yet have to take the store back to where that replica set was.
+    return (isOld && !heard.lacksAReplicaSet())
         || (room.isTight() && logged >= room.tightLogBytes())
         || (room.diskIsFull() && mostDataBytesSinceDue - dataBytes >= room.worthFreeingBytes())
         || (room.isExhausted() && logged > 0);
