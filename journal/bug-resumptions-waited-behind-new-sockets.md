@@ -11,11 +11,13 @@
 **The fix.**
 
 - A socket that has waited for 50 ms is peeked at, and gets a line of its own if it names a session (`Intake`). To look when it is accepted would be too soon, since the handshake comes just after that.
-- A full port borrows up to 128 descriptors, for a second each. A resumption on one counts as a heartbeat, and is hung up on. The same goes for an address that is at its limit.
 - For 3 s after it was full, a port's last tenth takes no new session. A standing reserve would have cost every cluster that capacity, and none short of a whole server's share would do.
 
-**Cost.** Up to 128 fewer clients for each server, and a timer for each socket.
+**A part that we undid.** A full port borrowed up to 128 descriptors, and counted a resumption as a heartbeat before it hung up. A model that tried to break that got two holders of a Curator lock, twice in two runs. Curator gives its session up a timeout after its connection ended, and that session now lived for another. Its new session [took the old node for its own](bug-a-client-was-told-expired-before-its-nodes-were-gone.md). The code is in `fc1f939d`.
+By reading, handshakes that a client abandons for a whole timeout can do the same, as in 0.4.
 
-**Still open.** A client with no room is not served, and Java and Curator give a session up by themselves after about a timeout. Under TLS the first bytes show nothing, and a flood can name sessions too. So three tests of `SocketFloodTest` are still expected to fail. The run at full size was not repeated.
+**Cost.** A timer for each socket.
 
-**Tests.** `IntakeTest`, and `SocketFloodTest.soDoesOneForWhichNoServerHasRoom` and `aScarcePlaceGoesToAResumptionAndToNoNewSession`.
+**Still open.** A client for which no server has room still expires. Under TLS the first bytes show nothing, and a flood can name sessions too. So three tests of `SocketFloodTest` are still expected to fail. The run at full size was not repeated.
+
+**Tests.** `IntakeTest`, and `SocketFloodTest.aScarcePlaceGoesToAResumptionAndToNoNewSession`.

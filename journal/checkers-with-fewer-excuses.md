@@ -45,4 +45,4 @@ The [guide](../docs/checking.md#what-it-allows) lists it. The fixed seeds are ot
 That keeps in the allowance for three slow commits, the 2T/3 of an early welcome, the edges of an outage, and the limit of 1 s on holding the expirer's calls. Each should go with its bug.
 Clients that cut a list short are only in `WatchListTest`, for the same reason.
 
-A stricter check is kept as a patch, since open bugs would make it fail at random: [slow disks and early answers](checking-slow-disks-and-early-answers.patch), which was never compiled in that form.
+A stricter check of slow disks and [early answers](bug-an-early-answer-promised-too-little.md) was kept as a patch until the simulator's seeds passed it. It is now part of the checker.

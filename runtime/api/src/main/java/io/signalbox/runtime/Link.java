@@ -148,9 +148,7 @@ public interface Link {
   enum Place {
     ORDINARY,
     /** Peers that the port has just turned away may need it more than a newcomer. */
-    SCARCE,
-    /** None. The link is only for its first frame, and the port soon closes it. */
-    BORROWED
+    SCARCE
   }
 
   /** What happens on a link. */

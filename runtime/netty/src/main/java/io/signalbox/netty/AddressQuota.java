@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,11 +39,13 @@ final class AddressQuota {
     this.maxSockets = maxSockets;
   }
 
-  /** Counts the socket until it closes, unless its address or the port has all that it may. */
-  synchronized Place admit(Channel socket, InetAddress from) {
+  /**
+   * Counts the socket until it closes. Gives null if its address or the port has all that it may.
+   */
+  synchronized @Nullable Place admit(Channel socket, InetAddress from) {
     if (!hasRoomFor(from)) {
       refusedNanos = System.nanoTime();
-      return Place.BORROWED;
+      return null;
     }
     boolean isScarce = System.nanoTime() - fullNanos < SCARCITY.toNanos() && isNearlyFull();
     openInAll++;

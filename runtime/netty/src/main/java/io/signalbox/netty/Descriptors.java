@@ -24,21 +24,7 @@ public final class Descriptors {
   /** For the files and the links to other nodes that are opened later. */
   private static final int MAX_SPARE = 256;
 
-  /** Each is held for a few turns of a loop, so these do for thousands of clients a second. */
-  private static final int MAX_BORROWED = 128;
-
   private Descriptors() {}
-
-  /**
-   * How many sockets a full port for clients may have beyond its share, to read their first frames.
-   */
-  static int forBorrowers() {
-    return borrowedShare(limit());
-  }
-
-  private static int borrowedShare(long limit) {
-    return sideShare(limit / 4, MAX_BORROWED);
-  }
 
   /** How many sockets a port for nodes may have that have yet to send a frame. */
   static int forStrangers() {
@@ -54,7 +40,7 @@ public final class Descriptors {
   static long forClients(long openBefore, int portsForNodes) {
     long limit = limit();
     int others = portsForNodes * sideShare(limit, MAX_STRANGERS) + sideShare(limit, MAX_FOR_HTTP);
-    long left = limit - openBefore - others - borrowedShare(limit);
+    long left = limit - openBefore - others;
     return Math.max(1, left - Math.min(MAX_SPARE, left / 4));
   }
 

@@ -38,9 +38,6 @@ public final class NettyNetwork implements Network {
   /** Accepting fails when descriptors run out, and trying again at once would only spin. */
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** Enough for a TLS handshake and a first frame. */
-  private static final Duration LOAN = Duration.ofSeconds(1);
-
   private final Transport transport;
   private final NettyLoop acceptLoop;
   private final @Nullable InetSocketAddress source;
@@ -114,7 +111,6 @@ public final class NettyNetwork implements Network {
 
   /**
    * This network, with ports at which a socket that begins with such bytes waits behind no others.
-   * Even a full one reads a link's first frame, in a {@link Link.Place#BORROWED} place.
    */
   public NettyNetwork favouring(Predicate<ByteBuffer> isUrgent) {
     return with(new Bounds(bounds.linksPerAddress, bounds.links, bounds.strangers, isUrgent));
@@ -218,7 +214,6 @@ public final class NettyNetwork implements Network {
     private final AddressQuota quota =
         new AddressQuota(acceptLoop, bounds.linksPerAddress, bounds.links);
     private final Strangers strangers;
-    private final Strangers borrowers;
     private int next;
 
     Distributor(
@@ -230,16 +225,14 @@ public final class NettyNetwork implements Network {
       this.acceptors = acceptors;
       this.words = words;
       this.strangers = new Strangers(acceptLoop, server, bounds.strangers);
-      this.borrowers = new Strangers(acceptLoop, server, Descriptors::forBorrowers);
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       SocketChannel socket = (SocketChannel) accepted;
       InetSocketAddress remote = socket.remoteAddress();
-      Link.Place place =
-          remote == null ? Link.Place.BORROWED : quota.admit(socket, remote.getAddress());
-      if (remote == null || (place == Link.Place.BORROWED && bounds.isUrgent == null)) {
+      if (remote == null
+          || !(quota.admit(socket, remote.getAddress()) instanceof Link.Place place)) {
         socket.unsafe().closeForcibly();
         return;
       }
@@ -249,18 +242,15 @@ public final class NettyNetwork implements Network {
       NettyLoop loop = (NettyLoop) acceptor.loop();
       NettyLink link = new NettyLink(loop, peer, maxFrameBytes.getAsInt(), words);
       link.setPlace(place);
-      String line = place == Link.Place.BORROWED ? "borrowers" : peer.host();
-      Runnable close = () -> loop.executeForNewSocket(line, link::abort);
-      if (place == Link.Place.BORROWED) {
-        borrowers.add(socket, remote.getAddress(), close);
-        acceptLoop.schedule(LOAN, close);
-      } else {
-        link.setFirstFrameListener(strangers.add(socket, remote.getAddress(), close));
-      }
+      link.setFirstFrameListener(
+          strangers.add(
+              socket,
+              remote.getAddress(),
+              () -> loop.executeForNewSocket(peer.host(), link::abort)));
       Intake intake =
           new Intake(
               loop,
-              line,
+              peer.host(),
               () -> {
                 link.setReceiver(acceptor.accept().apply(link));
                 if (tls != null) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-/** A port hears an urgent first frame behind a flood, and when it is full. */
+/** A port hears an urgent first frame behind a flood, and tells when its places are scarce. */
 @Timeout(60)
 class IntakeTest {
   private static final byte[] URGENT = {0, 0, 0, 1, 7};
@@ -57,20 +57,12 @@ class IntakeTest {
   }
 
   @Test
-  void aFullPortReadsAFirstFrameAndThenHangsUp() throws Exception {
-    Network.Listener port = listen(1);
-    assertThat(speak(port).place).isEqualTo(Place.ORDINARY);
-
-    assertThat(speak(port).place).isEqualTo(Place.BORROWED);
-    assertThat(sockets.getLast().getInputStream().read()).isNegative();
-  }
-
-  @Test
-  void aPlaceThatIsFreedJustAfterThatIsScarce() throws Exception {
+  void aPlaceThatIsFreedJustAfterARefusalIsScarce() throws Exception {
     Network.Listener port = listen(10);
-    for (int i = 0; i <= 10; i++) {
-      speak(port);
+    for (int i = 0; i < 10; i++) {
+      assertThat(speak(port).place).isEqualTo(Place.ORDINARY);
     }
+    assertThat(connect(port).getInputStream().read()).isNegative();
 
     sockets.getFirst().close();
     while (port.room().clients() == 0) {

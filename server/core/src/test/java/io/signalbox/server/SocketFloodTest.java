@@ -112,19 +112,6 @@ class SocketFloodTest {
   }
 
   @Test
-  void soDoesOneForWhichNoServerHasRoom() {
-    rig.network.setPlace("server-" + FLOODED, Link.Place.BORROWED);
-    for (int tries = 0; tries < 15; tries++) {
-      owner.beginToConnect(FLOODED);
-      rig.runFor(ofSeconds(2));
-      assertThat(owner.wasAnswered() || owner.isConnected()).isFalse();
-    }
-
-    rig.await(() -> !observer.events().isEmpty());
-    assertThat(rig.now().minus(owner.lastSent)).isBetween(TIMEOUT, TIMEOUT.plusSeconds(5));
-  }
-
-  @Test
   void aScarcePlaceGoesToAResumptionAndToNoNewSession() {
     rig.network.setPlace("server-" + FLOODED, Link.Place.SCARCE);
     Client newcomer = new Client(rig, (int) TIMEOUT.toMillis());

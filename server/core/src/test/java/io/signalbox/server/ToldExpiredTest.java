@@ -146,6 +146,8 @@ class ToldExpiredTest extends WithOperator {
     rig.runFor(ofMillis(100));
 
     assertThat(idle.isConnected()).isFalse();
+    // Every handshake waits until its server has heard of the last order, which takes two ticks.
+    rig.runFor(ofMillis(150));
     assertIsToldAtOnce(idle);
   }
 

@@ -140,9 +140,8 @@ public final class Admission {
   }
 
   private void greet(Connection connection, Handshake handshake) {
-    Link.Place place = connection.link.place();
     if (hangUpRule.isIsolated()
-        || (handshake.sessionId() == 0 && place != Link.Place.ORDINARY)
+        || (handshake.sessionId() == 0 && connection.link.place() == Link.Place.SCARCE)
         || enforcer.turnsAway(connection)) {
       connection.close();
       return;
@@ -156,10 +155,6 @@ public final class Admission {
     long arrivedNanos = connection.heardNanos();
     long knownVersion = pauseDetector.versionAt(arrivedNanos);
     var arrival = new SessionAttach.Arrival(arrivedNanos, readNanos, knownVersion);
-    if (place == Link.Place.BORROWED) {
-      // Its client must try elsewhere. Like any that is given up, the handshake is a heartbeat.
-      connection.close();
-    }
     long newest = Math.max(knownVersion, context.tail().watermark());
     if (handshake.sessionId() != 0
         && handshake.lastZxidSeen() > 0
