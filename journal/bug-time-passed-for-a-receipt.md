@@ -33,9 +33,11 @@ The *newest* events, the bursts, the reckoning with a slowest link and two marks
 - To fold early whatever the socket still held mended only the case without a proxy, and shed events that had had room ([the patch](keeping-unread-events-across-a-move.patch)).
 - A listener that was sent on still finished its fold, and gave its room back at once. Ten of them took 3.9 MB and then 1.7 MB, where the test allows 1.5 MB. The fold is now called off, and the charge stays for 2 T.
 - A trim first depended on the log's own mark, which put a session's writes in conflict with its log. It takes a turn now.
+- Its events still stay for one round of its next connection. We tried to win that round back by [sending it on as soon as they are weighed](sending-a-listener-on-early.patch). The peak for three listeners was still 2.2 MB, and we did not find out why. To shed them sooner after the reconnect would risk its session.
 
 **The cost.**
 
+- A listener that is sent on overshoots its room by one more round: about 740 kB for a room of 256 kB, where one that is shed took 540 kB.
 - A listener that never asks gets everything since its last connection again, which may be days.
 - A healthy one is hung up on when its events have no room. Seven Java listeners on a heap of 700 MB heard 14,000 creates with random names of 1 kB. Each reconnected once, got each event twice, and kept its session.
 - Each such listener of a shared watch now has its events read from the store once more, and keeps a copy. A lone event takes about 170 bytes. We did not measure that for a large herd.

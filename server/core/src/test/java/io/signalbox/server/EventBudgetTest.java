@@ -20,9 +20,7 @@ import io.signalbox.server.config.MemoryShares;
 import io.signalbox.server.config.ServerSettings;
 import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -40,8 +38,8 @@ class EventBudgetTest extends MovingWatcher {
 
   private final Random random = new Random(1);
 
-  /** Those that come back after a hang-up, as a stock client does, and their recursive watches. */
-  private final Map<Client, List<String>> listeners = new LinkedHashMap<>();
+  /** Each makes a request a second while nodes change, and so is never sent on. */
+  private final List<Client> caches = new ArrayList<>();
 
   /** What the watcher lists beside its recursive watch. */
   private List<String> alsoListed = NONE;
@@ -78,14 +76,23 @@ class EventBudgetTest extends MovingWatcher {
   @ParameterizedTest
   @ValueSource(ints = {0, 9})
   void aListenerThatKeepsUpIsSentOnAndLosesNeitherAnEventNorItsSession(int others) {
-    listen(others, "/a");
     List<String> paths = createLongPaths(writer);
-    watcher.must(addWatch("/a", true));
-    listeners.put(watcher, List.of("/a"));
+    List<Client> all = new ArrayList<>(List.of(watcher));
+    IntStream.range(0, others).forEach(i -> all.add(rig.connect(i % 3)));
+    all.forEach(it -> it.must(addWatch("/a", true)));
 
-    churn(writer, rig, 220, paths);
+    for (int second = 0; second < 220; second++) {
+      churn(writer, rig, 1, paths.subList(second % 20 * 3, paths.size()));
+      for (int i = 0; i < all.size(); i++) {
+        if (!all.get(i).isConnected()) {
+          assertThat(all.get(i).connect(i % 3)).isTrue();
+          all.get(i).must(all.get(i).setPersistentWatches(NONE, List.of("/a")));
+        }
+      }
+      // Its room and three rounds, or the shared feed and the rooms of three servers.
+      assertThat(storedBytes(rig)).as("of 2.6 MB").isLessThan(others == 0 ? 950_000 : 1_800_000);
+    }
 
-    assertThat(storedBytes(rig)).as("of 2.6 MB").isLessThan(others == 0 ? 700_000 : 1_500_000);
     assertGetsTheNextEvent("/a");
     assertThat(distinctEvents(watcher)).isEqualTo(661);
   }
@@ -101,13 +108,15 @@ class EventBudgetTest extends MovingWatcher {
     for (; seconds < 220 && watcher.isConnected(); seconds++) {
       churn(writer, rig, 1, paths.subList(seconds % 20 * 3, paths.size()));
     }
-    assertThat(storedBytes(rig)).as("of 2.6 MB").isLessThan(others == 0 ? 600_000 : 1_500_000);
 
     Client behind = watcher.sameSession(watcher.lastZxid);
     behind.connect(2);
     behind.must(behind.setPersistentWatches(NONE, List.of("/a")));
 
     assertThat(behind.events()).hasSize(3 * seconds);
+    caches.add(behind);
+    churn(writer, rig, 220 - seconds, paths);
+    assertThat(storedBytes(rig)).as("of 2.6 MB").isLessThan(others == 0 ? 600_000 : 1_500_000);
   }
 
   @ParameterizedTest
@@ -490,7 +499,7 @@ class EventBudgetTest extends MovingWatcher {
       int first = 3 * second;
       client.must(times(3, i -> set(paths.get((first + i) % paths.size()), "v")));
       cluster.runFor(ofSeconds(1));
-      listeners.forEach(this::comeBack);
+      caches.forEach(it -> it.send(exists("/", false)));
     }
   }
 
@@ -498,15 +507,7 @@ class EventBudgetTest extends MovingWatcher {
     for (int i = 0; i < count; i++) {
       Client listener = rig.connect(i % 3);
       listener.must(times(paths.length, path -> addWatch(paths[path], true)));
-      listeners.put(listener, List.of(paths));
-    }
-  }
-
-  private void comeBack(Client listener, List<String> paths) {
-    if (!listener.isConnected()) {
-      int server = List.copyOf(listeners.keySet()).indexOf(listener) % 3;
-      assertThat(listener.connect(server)).isTrue();
-      listener.must(listener.setPersistentWatches(NONE, paths));
+      caches.add(listener);
     }
   }
 
