@@ -10,6 +10,8 @@ This was left over from [the check of FoundationDB's knobs](bug-a-raised-knob-st
 | Let one commit in eight begin a batch. | Enough for ours, but another application's transactions can fill a batch too. |
 | **Let every commit begin a batch.** | Chosen. The check of command lines, and its refusal to start, are gone. |
 
-**Cost.** FoundationDB makes at least one batch for each of our commits, which costs its proxies, resolvers and logs work that its other users share. The effect on the highest rate has not been measured.
+**Cost.** FoundationDB makes at least one batch for each of our commits, which costs its proxies, resolvers and logs work that its other users share.
+With `bench fleet` at 500 writes a second, a write's median went from 35 and 32 ms to 80 and 60 ms, in two alternating runs of 8 s each. FoundationDB was built with -O1, and shared three cores of a crowded host with a cold server and the load.
+The two builds also differ by that morning's other fixes. The highest rate was not measured.
 
 **Test.** `FoundationDbTrapsTest.everyCommitIsTheFirstOfItsBatchThoughNoKnobIsSeenToBeRaised`. It replaces one that asked for a number for the 257th place, which cannot exist.

@@ -29,4 +29,7 @@ A second run must know the job under that name. To match by data fails for equal
 | A restored container that had had no child gave out its path's old names. | Any counter but zero has it reaped. | Its lifespan has a first name, which is added to the counter. Nodes, backups and the stream all had room for that. To leave out its reap candidate would last only until the next load. It needs the format of 0.5, and an export drops it while the container is unused. |
 | The runbook's copy from a backup started counters again. | It copied as a client. | `restore FILE --path` (`BackupUndo`) skips as many names as a whole restore does. Its margin goes by the new parent's ctime, so a second run works out the same names. |
 
+A model then broke `BackupUndo` in three ways, where it lacked a rule that the archive's undo or a whole restore has. It mixed the children of two jobs without data. One job that was restored alone left its queue's counter low, so that creates there failed. And a version from after the backup came again. All three are mended.
+That mend knew a restored job by an aversion above the margin, and so doubled one that the archive had brought back. It now goes by both versions being above the backup's. So a new job whose data and ACL have both been set that often hides the old one, which is listed as differing.
+
 **Tests.** `UndoTest`, `BackupUndoTest`.

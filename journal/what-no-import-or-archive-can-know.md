@@ -13,3 +13,10 @@ To demand an answer from each would bar the cut-over from an ensemble that has l
 
 **A backlog without room.** While the archiver is away, clients can write more than any finite room holds. The store must then drop history or refuse writes. To refuse would stop every lock's release because a backup tool is down.
 To spill to disks, or to keep deletions and drop data, only moves the limit, as `--backlog-mb` does. No write is lost from the tree, and the gap is recorded, so that no command answers across it unasked.
+
+## An attempt to refute this
+
+A model that had not written it found two holes. So two fixes are left to try.
+
+- The store need not refuse releases. It could refuse only growth, as a full one does, since the history of deletes is bounded by the tree. A dead archiver would then stop sets and new locks, so the gap is a choice of availability, and no necessity.
+- The two histories look the same only in their files. A following import also asks `srvr`, whose count of nodes would show a lost create or delete, though not a lost set.

@@ -13,15 +13,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.server.archive.BackupUndo;
+import io.signalbox.server.archive.Deletions;
+import io.signalbox.server.archive.Undo;
 import io.signalbox.server.archive.UndoPlan.Verdict;
+import io.signalbox.server.archive.When;
 import io.signalbox.server.schema.Author;
 import io.signalbox.server.transfer.BackupReader;
 import io.signalbox.server.transfer.BackupWriter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -145,6 +151,23 @@ class BackupUndoTest {
     restore();
 
     assertThat(client.call(Client.exists(FIRST, false)).stat().getVersion()).isGreaterThan(3);
+  }
+
+  @Test
+  void aJobThatAnArchiveHasBroughtBackIsNotDoubled() throws IOException {
+    Archiving archiving = new Archiving(rig).start().awaitBase();
+    backUp();
+    When before = archiving.catchUp();
+    deleteAll("/q");
+    var choice = new Deletions.Choice(Set.of(client.session), Optional.empty());
+    var request =
+        new Undo.Request("/q", "/q", archiving.archive().zxidOf(before), choice, false, false);
+    new Undo(archiving.store, archiving.archive(), request, archiving.clock).run(OPERATOR, _ -> {});
+    client.must(set(FIRST, "running"));
+
+    restore();
+
+    assertThat(jobs()).containsExactly("running", "job1");
   }
 
   private void backUp() {

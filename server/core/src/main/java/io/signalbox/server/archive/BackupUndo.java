@@ -272,9 +272,12 @@ public final class BackupUndo {
     return Node.nextVersion((int) (version + margin(Math.max(0, version), untilMillis)));
   }
 
-  /** A node that a restore has made is known by its aversion, whatever its data have become. */
+  /** Either kind of undo raises both versions of a node, by which it is known whatever its data. */
   private boolean isAnother(PastNode now, PastNode old) {
-    return now.identity().aversion() < above(old.identity().aversion(), backupMillis)
+    boolean isRestored =
+        now.numbers().aversion() > old.numbers().aversion()
+            && now.numbers().version() > old.numbers().version();
+    return !isRestored
         && !(old.canBeKnownBy(now.state().content().length())
             && Arrays.equals(now.data(), old.data()));
   }
