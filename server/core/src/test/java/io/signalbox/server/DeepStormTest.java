@@ -62,7 +62,8 @@ class DeepStormTest {
     asked.clear();
     storm(rig, clients, 1);
 
-    // The last few are too few to be worth a transaction ahead of time.
+    // The last few to reach the owner are too few to be worth a transaction ahead of time.
+    asked.sort(Comparator.comparingLong(it -> it.client.reply(it.xid).zxid()));
     for (Asked each : asked.subList(0, asked.size() - WAVE)) {
       assertThat(each.client.reply(each.xid).error()).isEqualTo(ErrorCode.OK);
       assertThat(each.client.lastHeard.minus(each.sent)).isLessThan(trips.plus(GAP).plusMillis(3));

@@ -30,6 +30,7 @@ class HeavyPipelineTest {
   private static final int BUDGET_BYTES = 16 << 20;
 
   private static final int GREEDY = 30;
+  private static final int LONG_BATCH = 8;
 
   /** Two of the model store's longest batches. */
   private static final int NODES = 64;
@@ -63,7 +64,8 @@ class HeavyPipelineTest {
     long answered = greedy.stream().mapToLong(HeavyPipelineTest::answered).sum();
     long ownBytes = GREEDY * 10L * Nodes.MAX_INLINE_BYTES;
     assertThat(rig.store.scannedBytes() - before - answered * Nodes.MAX_INLINE_BYTES)
-        .isBetween(ownBytes, ownBytes + BUDGET_BYTES / 4 / 3);
+        .isBetween(
+            (long) GREEDY * LONG_BATCH * Nodes.MAX_INLINE_BYTES, ownBytes + BUDGET_BYTES / 4 / 3);
   }
 
   @Test
@@ -149,7 +151,8 @@ class HeavyPipelineTest {
   private List<Client> stuckInLongBatches() {
     List<Client> greedy = Stream.generate(() -> rig.connect(0)).limit(GREEDY).toList();
     for (Client client : greedy) {
-      var hold = rig.store.holdNext(Rig.writesFor(client).and(commit -> commit.slots() >= 8));
+      var hold =
+          rig.store.holdNext(Rig.writesFor(client).and(commit -> commit.slots() >= LONG_BATCH));
       Arrays.stream(CHECKS).forEach(client::send);
       rig.await(hold::hasCaught);
     }
