@@ -11,6 +11,8 @@
 **Fix.** An only voter begins each term by committing where its log ended (`Restart`). A lease ends there: no client is shown a later zxid until its session has a later heartbeat. So a handshake with a zxid after a restart, and a heartbeat before it, proves a lost history, however short. No healthy run can make one.
 And if the [crash mark](a-crash-is-a-pause.md) has more than the disk, the node reports a loss as after a force. Names then jump and locks wait, with no command.
 
+A model broke that with a copy in another folder, since we had let a node drop its own mark if the old folder was gone. The mark now counts wherever the disk lies, and is not lowered until the loss is in the log.
+
 We rejected taking every start without a mark for a loss, which would end all sessions at each reboot. Nor does one client's proof begin a branch for all, since any client could forge it.
 
 **Cost.** After a lone node's restart, each connection's first reply waits for a heartbeat. The check needs the format of 0.5, since servers of 0.4 do not end their leases there. Seven restarts are kept.

@@ -8,7 +8,7 @@
 
 **Cause.** The stream has no sessions, so each owner got one that nobody could resume, and kept its nodes for a timeout.
 
-**Fix.** Once the primary is stopped for good, a planned promotion copies its sessions and seats, as a planned move does (`OldSessions`). To put sessions into the stream would put their passwords into every archive.
+**Fix.** Once the primary is stopped for good, a planned promotion copies its sessions and seats, as a planned move does (`OldSessions`). A model found that listeners still expired, so it takes their persistent watches and events too. To put sessions into the stream would put their passwords into every archive.
 A forced one deletes sequential ephemerals, as a restore does, and its embargo covers their holders. It also voids sessions that an interrupted planned one has copied.
 
 **Cost.** Neither cluster serves while the sessions are copied. We have not timed that for 60,000.

@@ -31,6 +31,9 @@ For that, each state must have a date and a name. Servers write the date with th
 | A planned promotion set names back by 83 million, if the standby's nodes ran 0.4. | The primary's offsets were passed on as a marker, which 0.4 ignores. | They go into the counters. |
 | A third force, from the first one's disk, gave lower zxids than the second. | The second allowed for FoundationDB's recoveries, and so lay above the ceiling. | A force goes to the ceiling, unless the tree may have passed that. |
 | After a force, a lock was granted 17 s into its holder's 40. | Only timeouts above the default were noted, and the settling server had a shorter one. | Each server notes its own. |
+| Two starts on one old disk gave the same names. This came from our fix. | A server that outlived the loss got one more tick in, with a date of the lost history. | A date names its version, and 16 are kept. |
+| A restore asked for `--above` after the first server had run with the year 2000. So did this. | That clock fixed the tree's ceiling. | It counts as no earlier than Signalbox. |
+| `reopen --set-back` left zxids lower after FoundationDB's files had been put back. | It took that store's version to rise always. | It raises them there too, unless others use that FoundationDB. |
 
 ## What no rule can mend
 

@@ -67,8 +67,9 @@ public final class SharedMark implements Mark, AutoCloseable {
     String boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
     long bootId = UUID.fromString(boot).getLeastSignificantBits();
     Path directory = ownDirectoryIn(memory);
-    try (DirectoryStream<Path> marks = Files.newDirectoryStream(directory)) {
-      marks.forEach(SharedMark::deleteIfLeftOver);
+    try (DirectoryStream<Path> others =
+        Files.newDirectoryStream(directory, it -> !it.endsWith(name))) {
+      others.forEach(SharedMark::deleteIfLeftOver);
     }
     FileChannel file = FileChannel.open(directory.resolve(name), CREATE, READ, WRITE);
     try {

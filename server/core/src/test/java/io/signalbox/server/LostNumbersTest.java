@@ -123,6 +123,28 @@ class LostNumbersTest {
   }
 
   @Test
+  void aDateThatASurvivingServerBringsFromLostHistoryCountsForNothing() {
+    OldDisk disk = diskWithJobs();
+    rig.runFor(ofSeconds(60));
+    rig.server(0).kill();
+    long lostVersion = rig.store.newestVersion();
+    disk.force();
+    var time = ChangeStreamTest.blockingStore(rig, rig.clientLoop).tables().storeTime();
+    rig.commit(into -> time.writeDate(lostVersion, rig.now().toMillis(), into));
+
+    int server = rig.startServer();
+    rig.runFor(ofSeconds(2));
+    assertThat(nextJob(server)).isGreaterThan("/jobs/%010d".formatted(Margin.over(ofSeconds(60))));
+  }
+
+  @Test
+  void aFirstServerWhoseClockIsUnsetLeavesRoomForARestore() {
+    rig.runFor(ofSeconds(1));
+
+    assertThat(ancestry().year()).isGreaterThanOrEqualTo(2026);
+  }
+
+  @Test
   void aRestoreClearsAForceOfWhichItKnowsNothing() {
     Duration backedUp = rig.now();
     OldDisk disk = diskWithJobs();

@@ -102,6 +102,23 @@ class PromotionTest {
   }
 
   @Test
+  void afterAPlannedOneAListenerGetsTheEventsThatWereOnTheirWay() {
+    old.must(Client.addWatch("/a", true));
+    old.stopReading();
+    regions.primary.connect(1).must(create("/a", PERSISTENT));
+    regions.promote();
+
+    Client back = new Client(regions.second, 10_000);
+    back.session = old.session;
+    back.password = old.password;
+    back.lastZxid = old.lastZxid;
+    back.connect(0);
+    back.must(back.setPersistentWatches(List.of(), List.of("/a")), delete("/a"));
+
+    assertThat(back.events()).containsExactly("CREATED /a", "DELETED /a");
+  }
+
+  @Test
   void afterAForcedOneNoWaiterFindsItsOldPlaceInAQueue() {
     old.must(create("/lock", PERSISTENT), create("/lock/n-", EPHEMERAL | SEQUENTIAL));
     regions.catchUp().second.runFor(ofSeconds(1));

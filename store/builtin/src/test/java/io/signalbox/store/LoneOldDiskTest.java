@@ -8,8 +8,12 @@ import io.signalbox.contract.Range;
 import io.signalbox.contract.ReadResult;
 import io.signalbox.contract.Restart;
 import io.signalbox.contract.Row;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a store of one node tells its users when it starts on a copy of its disk. */
 class LoneOldDiskTest {
@@ -43,6 +47,20 @@ class LoneOldDiskTest {
                     .isBetween(kept, last - 1));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void aKillJustAfterItsStartDoesNotHideTheLoss(int syncs) {
+    putBackACopy(3, () -> {});
+    AtomicInteger count = new AtomicInteger();
+    cluster.disks[0].onSync(count::incrementAndGet);
+    cluster.start(0);
+    cluster.simulation.runUntil(() -> count.get() >= syncs, Duration.ofSeconds(5));
+    cluster.process(0).kill();
+    start();
+
+    assertThat(scan(Loss.KEYS)).isNotEmpty();
+  }
+
   @Test
   void aCrashIsNoLoss() {
     for (int crashes = 0; crashes < 10; crashes++) {
@@ -57,6 +75,11 @@ class LoneOldDiskTest {
   }
 
   private void startOnACopy(int lostWrites, Runnable meanwhile) {
+    putBackACopy(lostWrites, meanwhile);
+    start();
+  }
+
+  private void putBackACopy(int lostWrites, Runnable meanwhile) {
     story.write(5);
     kept = story.tryFreshVersion().orElseThrow();
     var copy = cluster.disks[0].copy();
@@ -66,6 +89,9 @@ class LoneOldDiskTest {
     cluster.process(0).kill();
     meanwhile.run();
     cluster.disks[0] = copy;
+  }
+
+  private void start() {
     cluster.start(0);
     story.client = cluster.connect();
     story.awaitCaughtUp();

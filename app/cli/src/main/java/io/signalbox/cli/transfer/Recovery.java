@@ -1,5 +1,6 @@
 package io.signalbox.cli.transfer;
 
+import static io.signalbox.server.schema.Ancestry.FIRST_RELEASE;
 import io.signalbox.cli.archive.Spans;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.ClientSettings;
@@ -29,9 +30,6 @@ import picocli.CommandLine.Option;
 public final class Recovery {
   /** Two machines' clocks may differ by this much unremarked. */
   private static final Duration MAX_SKEW = Duration.ofMinutes(5);
-
-  /** No version of Signalbox is older, and so no backup is. */
-  private static final Instant FIRST_RELEASE = Instant.parse("2027-01-01T00:00:00Z");
 
   /**
    * Keeps every Stat and counter as it is, and the sessions in an export. It is off because no file

@@ -7,7 +7,10 @@ import io.signalbox.server.schema.Losses;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.txn.StoreContext;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collections;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -24,6 +27,7 @@ final class Registrar {
   private final InstantSource wallClock;
   private OptionalLong lastLookMillis = OptionalLong.empty();
   private OptionalLong dateMillis = OptionalLong.empty();
+  private long datedVersion;
 
   Registrar(StoreContext context, InstantSource wallClock) {
     this.context = context;
@@ -39,7 +43,9 @@ final class Registrar {
       Failover.noteLongestTimeout(timeoutMillis, entry);
     }
     if (view.get(Ancestry.stored()).isEmpty()) {
-      Ancestry.first(view.version(), wallClock.instant()).write(entry);
+      // A clock that has not been set yet would use up the tree's ceiling.
+      Instant now = Collections.max(List.of(wallClock.instant(), Ancestry.FIRST_RELEASE));
+      Ancestry.first(view.version(), now).write(entry);
     }
     return new Finding(
         view.version(), !Losses.unsettled(view.get(ChangeStream.markers())).isEmpty(), entry);
@@ -49,6 +55,7 @@ final class Registrar {
   void act(Finding finding, boolean admitsClients) {
     if (!finding.hasLoss && admitsClients) {
       dateMillis = lastLookMillis;
+      datedVersion = finding.version;
       if (!finding.entry.changeNothing()) {
         context.store().commit(finding.entry.toTransaction(finding.version, 1), _ -> {});
       }
@@ -57,6 +64,6 @@ final class Registrar {
   }
 
   void writeDate(TransactionBuilder tick) {
-    dateMillis.ifPresent(it -> context.tables().storeTime().writeDate(it, tick));
+    dateMillis.ifPresent(it -> context.tables().storeTime().writeDate(datedVersion, it, tick));
   }
 }

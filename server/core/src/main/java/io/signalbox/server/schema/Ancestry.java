@@ -41,6 +41,9 @@ public record Ancestry(
   /** Of {@link #encode}. */
   public static final int BYTES = Integer.BYTES + 3 * Long.BYTES;
 
+  /** No version of Signalbox is older, and so no tree or backup is. */
+  public static final Instant FIRST_RELEASE = Instant.parse("2027-01-01T00:00:00Z");
+
   /** FoundationDB's zxids rise the fastest, at 63% of this. */
   private static final long ZXIDS_A_DAY = 1L << 50;
 

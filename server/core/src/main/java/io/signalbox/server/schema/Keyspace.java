@@ -88,7 +88,7 @@ import java.nio.ByteBuffer;
  *       time      a, b            vs, store time; that of some versions    StoreTime
  *                 c               vs, the wall clocks' time at its zero
  *                 d               vs, the last time of the last load's source
- *                 e               a time through which no history is lost
+ *                 e number        a version, and a time that it has reached
  *       rules     a, b            limits and bans; the last order logged   RuleTable
  *                 l number        an operator's order
  *       rates     a server        what its clients use of each limit       ServerNotes

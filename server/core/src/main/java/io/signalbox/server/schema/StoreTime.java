@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -16,6 +17,9 @@ import java.util.function.Function;
  * versionstamp is known only roughly. The table is new in the format 0.3.
  */
 public final class StoreTime {
+  /** A server that outlives a loss may replace one with a date of the lost history. */
+  private static final int DATES_KEPT = 16;
+
   private final Versionstamps versionstamps;
 
   StoreTime(Versionstamps versionstamps) {
@@ -28,14 +32,26 @@ public final class StoreTime {
   /** The set that has this zxid had happened by that store time. */
   public record LastSet(long mzxid, long millis) {}
 
-  /** A wall clock's time through which the store has all of its tree's history. */
-  public RangeRead<Optional<Long>> date() {
-    return value(Keyspace.storeTime(Keyspace.DATE), ByteBuffer::getLong);
+  /** The latest date that was written of a version no later than this. */
+  public RangeRead<OptionalLong> dateAt(long version) {
+    return new RangeRead<>(
+        Range.startingWith(Keyspace.storeTime(Keyspace.DATE)),
+        RangeRead.ALL,
+        rows ->
+            rows.stream()
+                .map(row -> ByteBuffer.wrap(row.value()))
+                .filter(it -> it.getLong(0) <= version)
+                .mapToLong(it -> it.getLong(Long.BYTES))
+                .max());
   }
 
-  /** For a time after which the store was seen to have no unsettled loss. */
-  public void writeDate(long millis, TransactionBuilder into) {
-    into.add(RuleTable.set(Keyspace.storeTime(Keyspace.DATE), millis));
+  /** The history through the version, which has no unsettled loss, reaches a wall clock's time. */
+  public void writeDate(long version, long millis, TransactionBuilder into) {
+    Key key =
+        Keyspace.storeTime(Keyspace.DATE).append((byte) Math.floorMod(millis / 1000, DATES_KEPT));
+    into.add(
+        new Mutation.Set(
+            key, ByteBuffer.allocate(2 * Long.BYTES).putLong(version).putLong(millis).array()));
   }
 
   public RangeRead<Optional<Reading>> reading() {

@@ -9,6 +9,8 @@ import io.signalbox.server.tenants.Eviction;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Items;
+import io.signalbox.server.transfer.Listeners;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +20,20 @@ import java.util.random.RandomGenerator;
  * What a promotion makes of the primary's sessions. None ages until the standby's store is open.
  */
 record OldSessions(BlockingStore store, Replica replica) {
+  private static final int BATCH_BYTES = 500_000;
+
   /** From a primary that is stopped for good, and whose every change has arrived. */
   void copy(BlockingStore primary) {
     write(primary.sessions());
+    long zxid = replica.state().zxid();
+    for (var listeners = Listeners.in(primary, zxid).all().iterator(); listeners.hasNext(); ) {
+      List<Listeners.Listener> some = new ArrayList<>();
+      for (int bytes = 0; bytes < BATCH_BYTES && listeners.hasNext(); ) {
+        some.add(listeners.next());
+        bytes += some.getLast().weightBytes();
+      }
+      replica.commitForEach(some, (it, into) -> it.write(zxid, store.tables(), into));
+    }
   }
 
   /** Gives each owner that lacks one a session that nobody can resume, so that its nodes expire. */

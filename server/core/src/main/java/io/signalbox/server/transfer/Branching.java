@@ -1,9 +1,11 @@
 package io.signalbox.server.transfer;
 
 import io.signalbox.contract.Limits;
+import io.signalbox.contract.Loss;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.Failover;
+import io.signalbox.server.schema.Losses;
 import io.signalbox.server.schema.Margin;
 import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.schema.ReadView;
@@ -48,8 +50,7 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
         view.get(view.tables().expiry().membership()).ticks().stream()
             .filter(tick -> tick.versionstamp() <= keptZxid)
             .flatMapToLong(tick -> tick.wallMillis().stream());
-    return LongStream.concat(
-            ticks, view.get(view.tables().storeTime().date()).stream().mapToLong(it -> it))
+    return LongStream.concat(ticks, view.get(view.tables().storeTime().dateAt(keptZxid)).stream())
         .max();
   }
 
@@ -63,9 +64,10 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
     long tree = Ancestry.ofYear(0, keptZxid, Instant.ofEpochMilli(keptMillis)).tree();
     Ancestry old =
         view.get(Ancestry.stored())
-            .orElseGet(() -> new Ancestry(tree, 0, Ancestry.first(keptZxid, now).year(), 0));
+            .orElseGet(() -> new Ancestry(tree, 0, Ancestry.first(keptZxid, now).year(), 0))
+            .covering(keptZxid, now);
     Duration lost = Duration.ofMillis(Math.max(0, now.toEpochMilli() - keptMillis));
-    long ceiling = old.covering(keptZxid, now).ceilingAt(now);
+    long ceiling = old.ceilingAt(now);
     // Whatever lies above the ceiling is unknown to the next loss, so it goes there only if it
     // must.
     boolean fits =
@@ -95,9 +97,19 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
       int maxTimeoutMillis,
       Instant now,
       BiFunction<Ancestry, Leap, Leap> clear) {
-    record Kept(long lastSign, long version) {}
-    Kept kept = store.look(view -> new Kept(Move.Standing.in(view).lastSign(), view.version()));
-    var cause = new Settlement.SetBack(kept.lastSign, kept.version, zxidsWentBack, clear);
+    var cause =
+        store.look(
+            view -> {
+              long lastZxid =
+                  Losses.unsettled(view.get(ChangeStream.markers())).stream()
+                      .mapToLong(Loss::keptVersion)
+                      .reduce(view.version(), Math::min);
+              return new Settlement.SetBack(
+                  Math.min(Move.Standing.in(view).lastSign(), lastZxid),
+                  lastZxid,
+                  zxidsWentBack,
+                  clear);
+            });
     store.settle(cause, maxTimeoutMillis, now);
   }
 

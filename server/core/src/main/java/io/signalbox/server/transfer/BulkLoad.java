@@ -245,11 +245,7 @@ public final class BulkLoad {
   private void writeListeners(Runnable done) {
     new BatchedWrite<>(
             expected.listeners().iterator(),
-            it ->
-                it.sizeBytes()
-                    + it.watches().stream()
-                        .mapToInt(watch -> TreeTransaction.weightBytes(watch.path()))
-                        .sum(),
+            Listeners.Listener::weightBytes,
             (listener, into) -> listener.write(expected.zxid(), tables, into),
             _ -> {})
         .start(done);

@@ -7,6 +7,7 @@ import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.Watch;
+import io.signalbox.server.tree.TreeTransaction;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -14,8 +15,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * The sessions' persistent watches and their unconfirmed events, which a planned move takes along.
- * The tree cannot stand in for those, so without them a listener whose nodes have changed expires.
+ * The sessions' persistent watches and their unconfirmed events, which a planned move or promotion
+ * takes along. The tree cannot stand in for those, so without them a listener whose nodes have
+ * changed expires.
  */
 public record Listeners(List<Listener> all) {
   public static final Listeners NONE = new Listeners(List.of());
@@ -36,8 +38,14 @@ public record Listeners(List<Listener> all) {
           + packs.stream().mapToInt(it -> PART_BYTES + it.value().length).sum();
     }
 
+    /** About what it takes in a transaction. */
+    public int weightBytes() {
+      return sizeBytes()
+          + watches.stream().mapToInt(it -> TreeTransaction.weightBytes(it.path())).sum();
+    }
+
     /** Leaves it as if its log had been folded through the zxid that the load shows. */
-    void write(long loadedZxid, Tables tables, TransactionBuilder into) {
+    public void write(long loadedZxid, Tables tables, TransactionBuilder into) {
       for (Watch watch : watches) {
         tables.watchTables().subscribeLoaded(session, watch, into);
         tables.registrations().register(watch, into);

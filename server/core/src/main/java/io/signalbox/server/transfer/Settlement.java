@@ -72,7 +72,7 @@ public final class Settlement {
   public CompletableFuture<Boolean> start() {
     record Found(boolean isLocked, OptionalLong millis) {}
     access.lookAfresh(
-        view -> new Found(isLocked(view), Branching.dateOf(view, cause.keptZxid())),
+        view -> new Found(isLocked(view), Branching.dateOf(view, cause.lastZxid())),
         found -> {
           if (found.isLocked || found.millis.isPresent()) {
             plan(found.millis.orElse(now.toEpochMilli()));
@@ -125,7 +125,7 @@ public final class Settlement {
     Losses.settle(Losses.unsettled(view.get(ChangeStream.markers())), into);
     if (branching.isPresent()) {
       branching.get().write(view, maxTimeoutMillis, into);
-      view.tables().storeTime().writeDate(now.toEpochMilli(), into);
+      view.tables().storeTime().writeDate(view.version(), now.toEpochMilli(), into);
     } else {
       StandbyTable.state(view)
           .ifPresent(it -> StandbyTable.noteOwnLoss(now.toEpochMilli() - it.millis(), into));

@@ -113,6 +113,10 @@ final class Rejoin {
     hasOldDisk = true;
   }
 
+  boolean mayHaveLost() {
+    return hasOldDisk || isInDoubt;
+  }
+
   void setHeir(boolean newIsHeir) {
     isHeir = newIsHeir;
   }
