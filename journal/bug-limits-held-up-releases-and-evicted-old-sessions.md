@@ -18,6 +18,8 @@ To owe every resumed session a seat needs no format. But a client would then pas
 
 **Cost.** Eight bytes in each session's state. Until an upgrade is confirmed, that reconnect does pass the limit. A name that is used with two passwords has twice the sessions.
 
+**An attempt to break it** showed that old sessions were evicted as they added a new password. A session that is older than the limit, or has a seat and an ephemeral, now always gets its seat. So a tenant that sets out to can pass the bound with a wrong password and an ephemeral.
+
 ## What is left
 
 **A wrong password still uses up a user's rates** (`StrangersTest.norHerRate`, expected to fail). We weighed two ways, and built neither. Buckets for each password let a stranger make every server keep and exchange any number of them, on the loop that keeps time.

@@ -421,6 +421,19 @@ class TenantLimitsTest extends WithOperator {
   }
 
   @Test
+  void soDoThoseThatAddANewPassword() {
+    List<Client> old = List.of(client, rig.connect(1));
+    old.forEach(it -> it.must(auth("digest", "ann:old")));
+    limit(user("ann"), 0, 0, 0, 1);
+    Client holder = rig.connect(2);
+    holder.must(auth("digest", "ann:other"), create("/lock", EPHEMERAL));
+
+    for (Client each : List.of(old.getFirst(), old.getLast(), holder)) {
+      each.must(auth("digest", "ann:new"), SET);
+    }
+  }
+
+  @Test
   void soDoesOneThatComesBackFromASubnetWithNoRoom() {
     limit(address("10.0.0.0/8"), 0, 0, 0, 1);
     clientAt("10.0.0.1").connect(0);

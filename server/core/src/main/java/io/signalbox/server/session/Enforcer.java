@@ -198,7 +198,7 @@ final class Enforcer {
       Owed owed =
           occasion == Occasion.NEW_RULES
                   || subject.kind() == Subject.Kind.ADDRESS
-                  || (isNew && !waits)
+                  || (isNew && (!waits || lease.epoch() <= limit.rule().since()))
               ? Owed.YES
               : isNew ? Owed.NO : Owed.IF_OLDER_THAN_THE_LIMIT;
       if (waits) {
