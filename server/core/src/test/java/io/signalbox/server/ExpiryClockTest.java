@@ -369,11 +369,12 @@ class ExpiryClockTest {
 
   /** It is quick enough to win its claims, but not for the many trips of a large cleanup. */
   @ParameterizedTest
-  @CsvSource({"120", "200", "300"})
+  @CsvSource({"100", "140", "200"})
   void soDoesOneThatAloneHasASlowLink(int lagMillis) {
     for (int seed = 0; seed < 4; seed++) {
       Rig rig = new Rig(seed, 3);
-      List<Client> owners = IntStream.range(0, 6).mapToObj(_ -> rig.connect(1)).toList();
+      rig.runFor(ofMillis(2000 + 70L * seed));
+      List<Client> owners = IntStream.range(0, 16).mapToObj(_ -> rig.connect(1)).toList();
       for (Client owner : owners) {
         owner.must(Client.times(600, i -> create("/lock" + owner.session + "-" + i, EPHEMERAL)));
       }
