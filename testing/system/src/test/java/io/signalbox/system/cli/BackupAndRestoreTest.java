@@ -84,7 +84,8 @@ class BackupAndRestoreTest {
         Path store = cluster.directory();
         checkRefused(Launcher.run("restore", "--planned-move", "--dir", store, file), "server ran");
         assertThat(Launcher.run("restore", "--dir", store, file).orThrow())
-            .contains("raised by 1,", "cannot prove");
+            .containsPattern("raised by \\d{1,2},\\d{3},000")
+            .contains("cannot prove");
         List<Ticket> tickets = drawTickets(cluster);
         assertThat(tickets.getFirst().name).isGreaterThan(last.name);
         assertThat(tickets.getFirst().czxid).isGreaterThan(last.czxid);
