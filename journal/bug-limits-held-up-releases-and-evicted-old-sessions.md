@@ -7,12 +7,9 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | A release behind over 2,048 delayed calls failed. | Only decoded calls were searched, and a hang-up dropped the others. | The newest deletes are noted as they enter the backlog. A connection retires only once its releases are decoded. |
-| A release waited for up to T/3 while a credit was owed. | [That was chosen](breaking-the-operators-tools.md#a-lock-that-could-not-be-released), to spare its client errors. | After a second, the calls ahead of it are refused. |
 | A session from before a limit was evicted if a connection broke before its login. | Its age was inferred from its previous epoch. | Its state keeps its first epoch, in format 0.5. One without counts as old. |
 | A session was evicted for coming back from a full subnet. | The same rule. | A limit on addresses refuses only new sessions. |
 | A stranger's wrong password took a user's seats. | Seats went by the name. | Each password has the whole room to itself. |
-
-Order, the rate and an answer without error cannot all hold for a release that must not wait. To refuse at once would give errors to every client whose threads take locks, whose releases took 0.34 s at the median. Hence the second.
 
 To owe every resumed session a seat needs no format. But a client would then pass the limit by reconnecting before its login.
 
@@ -22,7 +19,10 @@ To owe every resumed session a seat needs no format. But a client would then pas
 
 ## What is left
 
+**A release still waits for up to T/3 while a credit is owed** (`TenantLimitsTest.norDoesItWaitForMoreThanASecond`, expected to fail). Order, the rate and an answer without error cannot all hold for one that must not wait.
+We refused the calls ahead of it after a second, and undid that. A tester of the fix showed that eighty kazoo threads that only took locks then kept losing their calls and connections, where they had only been slowed.
+
 **A wrong password still uses up a user's rates** (`StrangersTest.norHerRate`, expected to fail). We weighed two ways, and built neither. Buckets for each password let a stranger make every server keep and exchange any number of them, on the loop that keeps time.
 To bind a limit to the passwords that are connected when it is set makes it lapse in silence when one is changed.
 
-**Tests.** In `StrangersTest`: `aReleaseBehindThousandsOfLimitedCallsFreesTheLock`, `aWrongPasswordDoesNotUseUpAUsersLimit` and the next. In `TenantLimitsTest`: `norDoesItWaitForMoreThanASecond`, `anOldSessionStaysThoughItsFirstConnectionUnderTheLimitBrokeBeforeItsLogin` and the next.
+**Tests.** In `StrangersTest`: `aReleaseBehindThousandsOfLimitedCallsFreesTheLock`, `aWrongPasswordDoesNotUseUpAUsersLimit` and the next. In `TenantLimitsTest`: `anOldSessionStaysThoughItsFirstConnectionUnderTheLimitBrokeBeforeItsLogin` and the next.

@@ -1,6 +1,7 @@
 package io.signalbox.cli.transfer;
 
 import static io.signalbox.server.schema.Ancestry.FIRST_RELEASE;
+
 import io.signalbox.cli.archive.Spans;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.ClientSettings;

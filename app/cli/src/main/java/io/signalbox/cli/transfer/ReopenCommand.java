@@ -42,9 +42,10 @@ public final class ReopenCommand implements Runnable {
               "a server is running, and nothing was changed: stop every server first");
         }
         boolean zxidsWentBack = target.keyOfNeighbour().isEmpty();
- if (!zxidsWentBack) {
- Report.warn("others use this FoundationDB, so zxids are not raised. If its version has gone back too, back the tree up and restore it under a new prefix");
- }
+        if (!zxidsWentBack) {
+          Report.warn(
+              "others use this FoundationDB, so zxids are not raised. If its version has gone back too, back the tree up and restore it under a new prefix");
+        }
         Instant now = Instant.now();
         Path notes = LastRestore.accountsFolder();
         Branching.afterSetBack(

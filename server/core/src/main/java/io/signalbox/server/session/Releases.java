@@ -1,7 +1,5 @@
 package io.signalbox.server.session;
 
-import static java.util.Objects.requireNonNull;
-
 import io.signalbox.protocol.Call;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.txn.ReadRunner;
@@ -12,7 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 
 /**
@@ -28,8 +28,7 @@ final class Releases {
   private final Connection connection;
   private final Runnable onFound;
 
-  /** By their numbers, when each was found. */
-  private final NavigableMap<Long, Long> found = new TreeMap<>();
+  private final NavigableSet<Long> found = new TreeSet<>();
 
   private final NavigableMap<Long, Call> backlogged = new TreeMap<>();
   private int backloggedBytes;
@@ -63,16 +62,11 @@ final class Releases {
 
   /** Whether any that it has found is unanswered. */
   boolean areWaiting() {
-    return found.ceilingKey(connection.answeredCalls()) != null;
+    return found.ceiling(connection.answeredCalls()) != null;
   }
 
   boolean areAllDecoded() {
-    return found.ceilingKey(firstUndecoded()) == null;
-  }
-
-  /** When the oldest was found, given that one is waiting. */
-  long foundNanos() {
-    return requireNonNull(found.ceilingEntry(connection.answeredCalls())).getValue();
+    return found.ceiling(firstUndecoded()) == null;
   }
 
   private long firstUndecoded() {
@@ -84,7 +78,7 @@ final class Releases {
   }
 
   boolean isNext() {
-    return found.containsKey(connection.answeredCalls());
+    return found.contains(connection.answeredCalls());
   }
 
   /** The decoded calls, through the last release, given that one is waiting. */
@@ -94,14 +88,14 @@ final class Releases {
 
   /** The same without the releases. */
   List<Call> callsAhead() {
-    return callsThroughLast(number -> !found.containsKey(number));
+    return callsThroughLast(number -> !found.contains(number));
   }
 
   private List<Call> callsThroughLast(LongPredicate isWanted) {
     List<Call> wanted = new ArrayList<>();
     Iterator<Call> calls = connection.calls();
     for (long number = connection.answeredCalls();
-        number <= found.lastKey() && calls.hasNext();
+        number <= found.last() && calls.hasNext();
         number++) {
       Call call = calls.next();
       if (isWanted.test(number)) {
@@ -134,8 +128,8 @@ final class Releases {
                     .toList(),
             own -> {
               isLooking = false;
-              found.headMap(connection.answeredCalls()).clear();
-              own.forEach(number -> found.putIfAbsent(number, connection.nowNanos()));
+              found.headSet(connection.answeredCalls()).clear();
+              found.addAll(own);
               if (!own.isEmpty()) {
                 onFound.run();
               }

@@ -25,13 +25,12 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>No call waits for over a third of the timeout. The connection is closed instead.
  *   <li>The deletes of the session's own ephemerals do not wait, so a lock can always be released.
- *       The calls ahead of one go on credit. If they are too many to wait for, or have held it up
- *       for a second for want of credit, they are refused, and the hang-up follows the delete.
+ *       The calls ahead of one go on credit. If they are too many to wait for, or have waited too
+ *       long for want of credit, they are refused, and the hang-up follows the delete.
  *   <li>Nor does a close. The calls ahead of it that would wait get CONNECTIONLOSS.
  * </ul>
  */
 final class Restraint extends Throttle {
-  private static final Duration MAX_WAIT_OF_A_RELEASE = Duration.ofSeconds(1);
 
   private final StoreContext context;
   private final Connection connection;
@@ -100,8 +99,6 @@ final class Restraint extends Throttle {
     }
     if (hasNewRelease && isWaiting() && releases.areWaiting() && !releases.isNext()) {
       hasNewRelease = false;
-      cancelDeadline();
-      watchDeadline();
       List<Call> ahead = releases.callsAhead();
       // A call waits for what those before it cost.
       if (takeLongerThan(ahead.subList(0, ahead.size() - 1), maxDelayNanos())) {
@@ -214,13 +211,8 @@ final class Restraint extends Throttle {
     stopWaiting();
     counted.forEach(limit -> limit.noteConnected(-1));
     counted = List.of();
-    cancelDeadline();
-  }
-
-  private void cancelDeadline() {
     if (deadline != null) {
       deadline.cancel();
-      deadline = null;
     }
   }
 
@@ -264,11 +256,7 @@ final class Restraint extends Throttle {
   }
 
   private long nanosLeft() {
-    long nowNanos = connection.nowNanos();
-    long left = connection.oldestArrivalNanos() + maxDelayNanos() - nowNanos;
-    return hasReleases()
-        ? Math.min(left, releases().foundNanos() + MAX_WAIT_OF_A_RELEASE.toNanos() - nowNanos)
-        : left;
+    return connection.oldestArrivalNanos() + maxDelayNanos() - connection.nowNanos();
   }
 
   @SuppressWarnings("ReferenceEquality") // A client may send the same call twice.
