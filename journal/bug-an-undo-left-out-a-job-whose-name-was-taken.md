@@ -33,3 +33,10 @@ A model then broke `BackupUndo` in three ways, where it lacked a rule that the a
 That mend knew a restored job by an aversion above the margin, and so doubled one that the archive had brought back. It now goes by both versions being above the backup's. So a new job whose data and ACL have both been set that often hides the old one, which is listed as differing.
 
 **Tests.** `UndoTest`, `BackupUndoTest`.
+
+## What is left
+
+Neither has a test yet.
+
+- Servers of 0.4 pass over a first name. So such a container gives out old names in a standby that is promoted while its own servers still run 0.4. That was seen once.
+- By reading: in a cluster that has lost history, an undo does not skip the versions that a node had in that history.
