@@ -23,7 +23,7 @@ So there is one way to get a receipt from a client that never asks: a reconnect.
 - No event goes without a mark. Those that no reply has followed are folded after two minutes, and stay for as long as there is room.
 - The answer to a list has a new zxid if a persistent watch has had a change since the old one. So each event is repeated at one reconnect, and not at every one.
 - That zxid would hide the event of a later piece. If an unnamed watch has had a change, the answer waits for the client's next frame. Events do not wait with it.
-- When there is no room, or after 64 MB of events, the client is sent on as by a drain. Its events are shed only if its socket is a whole round behind.
+- When there is no room, or after 16 MB of events, the client is sent on as by a drain. Its events are shed only if its socket is a whole round behind, or [they come too fast](bug-a-replay-never-caught-up.md).
 - A compaction keeps 64 kB of compressed events, sent or not, and marks the rest.
 
 The *newest* events, the bursts, the reckoning with a slowest link and two marks in the store are gone.

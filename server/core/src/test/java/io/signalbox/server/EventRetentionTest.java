@@ -456,6 +456,33 @@ class EventRetentionTest extends MovingWatcher {
     assertThat(listener.events().size()).as("it may have had none of them").isEqualTo(600);
   }
 
+  /** A replay would double its traffic, and might never catch up. */
+  @Test
+  void aListenerOfAFastStreamIsNotSentOn() {
+    listenToAFastStream();
+
+    assertThat(watcher.isConnected()).isTrue();
+    assertThat(watcher.events()).hasSize(7500);
+  }
+
+  @Test
+  @ExpectedToFail(value = "It has confirmed none of 30 MB", withExceptions = AssertionError.class)
+  void norDoesItExpireAtAReconnect() {
+    listenToAFastStream();
+
+    moveWith(watcher.setPersistentWatches(NONE, List.of("/a")));
+  }
+
+  private void listenToAFastStream() {
+    String path = "/a/" + "x".repeat(4000);
+    writer.must(create(path, PERSISTENT));
+    watcher.must(addWatch("/a", true));
+    for (int second = 0; second < 150; second++) {
+      writer.must(times(50, _ -> set(path, "v")));
+      rig.runFor(ofSeconds(1));
+    }
+  }
+
   @Test
   void packingConflictsWithNoneOfTheListenersOwnWrites() {
     watcher.must(addWatch("/a", false));

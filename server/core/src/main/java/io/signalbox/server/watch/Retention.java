@@ -31,8 +31,11 @@ final class Retention {
   /** Events that no reply has followed by then are folded, well before a compaction is due. */
   private static final Duration TIME_FOR_A_REPLY = Duration.ofMinutes(2);
 
-  /** About a million events. To repeat many more would hold up the client's next reconnect. */
-  private static final long MAX_REPEATED_BYTES = 64 << 20;
+  /** Some 300,000 events. To repeat many more would hold up the client's next reconnect. */
+  private static final long MAX_REPEATED_BYTES = 16 << 20;
+
+  /** New events wait in memory during a replay, so one behind a faster stream may never end. */
+  private static final long MAX_BYTES_A_SECOND_TO_SEND_ON = 32 * 1024;
 
   /** Any session may keep so much, however many others do. */
   private static final int SMALL_BYTES = 8192;
@@ -270,8 +273,12 @@ final class Retention {
         shed(round);
       }
     }
-    boolean areTooMany = !hasRoom() || allEventBytes - followedBytes >= MAX_REPEATED_BYTES;
-    if (areTooMany && !sendOn() && !hasRoom()) {
+    if (!hasRoom()
+        || (allEventBytes - followedBytes >= MAX_REPEATED_BYTES
+            && last.lastEvent > droppedThrough)) {
+      if (sendOn()) {
+        return;
+      }
       shed(last);
       share.keep(0);
     }
@@ -279,9 +286,12 @@ final class Retention {
 
   /** Tells whether it has. A client that is far behind would not learn of it within its timeout. */
   private boolean sendOn() {
+    Round last = rounds.getLast();
+    long seconds = Duration.ofNanos(client.processedNanos() - last.nanos).toSeconds();
     if (hasSentOn
-        || rounds.getLast().lastEvent > takenThrough
-        || lastShed > client.answeredZxid()) {
+        || last.lastEvent > takenThrough
+        || lastShed > client.answeredZxid()
+        || allEventBytes - last.eventBytes > seconds * MAX_BYTES_A_SECOND_TO_SEND_ON) {
       return false;
     }
     hasSentOn = true;
