@@ -34,7 +34,7 @@ final class Retention {
   /** Some 300,000 events. To repeat many more would hold up the client's next reconnect. */
   private static final long MAX_REPEATED_BYTES = 16 << 20;
 
-  /** New events wait in memory during a replay, so one behind a faster stream may never end. */
+  /** A replay shares its link with new events, so behind a faster stream it may never end. */
   private static final long MAX_BYTES_A_SECOND_TO_SEND_ON = 32 * 1024;
 
   /** Any session may keep so much, however many others do. */
