@@ -81,7 +81,6 @@ The second round's bugs are told in its own entries, under their wrong guesses. 
 - At 150,000 writes a second on crowded hosts, a cluster that had a backlog and then lost a store node [did not recover](results-of-version-0.2.md#a-store-node-and-a-server-lost-at-the-peak). A server expired one session in it, which we did not trace.
 - A founder whose disk and `store.nodes` [both go back to when it was alone](closing-review-of-the-store.md#the-founder) serves from that disk, for as long as no other member can reach it.
 - A zone that is lost in the second or two when [it has two of four voters](closing-review-of-the-store.md#what-is-left) stops the store until one of those is back.
-- A tail of a log that has had [over 1,000 markers](closing-review-of-the-store.md#a-last-reading) can miss some after others are cleared. The servers write only a handful.
 - After all power is lost the store can be [slow to come back](closing-fault-check.md#what-was-not-checked): 71 s once, on small machines, for replaying about 200 s of a light load. Java clients give their sessions up meanwhile.
 - **`bench greedy` fails** on a machine of 8 cores, in its stage with [all kinds at once](closing-fault-check.md#all-greedy-clients-at-once). Honest requests waited up to 6.4 s, where the aim is 3 s, though no session was lost. It has since been [traced](bug-greedy-clients-together-filled-the-heap.md).
 - On FoundationDB, a light `fleet` costs the servers [5% more CPU than in 0.1, and its events' p99 is a few milliseconds higher](foundationdb.md#is-the-second-design-slower-here).
