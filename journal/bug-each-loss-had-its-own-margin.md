@@ -21,7 +21,7 @@ For that, each state must have a date and a name. Servers write the date with th
 | The top rate for all of the lost time. | That passes 2^31 in four hours. |
 | Only take the force's extra hour away. | That would repeat names after 33 s of a storm, to mend a rarer fault. |
 
-**Cost.** A loss of over 400 s takes 60 million more names, of 2,147 million. A force in the format of 0.4 rewrites every node before anybody is served, and changes its pzxid. So a forced promotion in that format rewrites them after 24 s, not an hour. At first the date had a commit of its own, which upset four tests of other things.
+**Cost.** A force that loses under 24 s now skips less than the 4.6 million of its extra hour, down to a million. `AncestryTest` had pinned the former. A loss of over 400 s takes 60 million more names, of 2,147 million. A force in the format of 0.4 rewrites every node before anybody is served, and changes its pzxid. So a forced promotion in that format rewrites them after 24 s, not an hour. At first the date had a commit of its own, which upset four tests of other things.
 
 ## Found by models that tested the real processes
 
@@ -29,7 +29,7 @@ For that, each state must have a date and a name. Servers write the date with th
 |---|---|---|
 | A container's first names came again after a forced promotion. | An unused container gets no lead, and the offset was only for later parents. | Every parent gets an offset. |
 | A planned promotion set names back by 83 million, if the standby's nodes ran 0.4. | The primary's offsets were passed on as a marker, which 0.4 ignores. | They go into the counters. |
-| A third force, from the first one's disk, gave lower zxids than the second. | The second allowed for FoundationDB's recoveries, and so lay above the ceiling. | A force goes to the ceiling, unless the tree may have passed that. |
+| A third force, from the first one's disk, gave lower zxids than the second. | The second allowed for FoundationDB's recoveries, and so lay above the ceiling. | A force allows 10 s for clocks, and none for recoveries. Our first fix chose between the two rules, and a model showed that a later loss could then begin lower. |
 | After a force, a lock was granted 17 s into its holder's 40. | Only timeouts above the default were noted, and the settling server had a shorter one. | Each server notes its own. |
 | Two starts on one old disk gave the same names. This came from our fix. | A server that outlived the loss got one more tick in, with a date of the lost history. | A date names its version, and 16 are kept. |
 | A restore asked for `--above` after the first server had run with the year 2000. So did this. | That clock fixed the tree's ceiling. | It counts as no earlier than Signalbox. |
@@ -44,5 +44,7 @@ To refuse without a note would refuse the first restore on a new machine, which 
 **Two losses without a note, and then a restore from before both.** M(x + y) ≥ M(x) + M(y) would make M at least linear at its first slope, which is the top rate. So the second such loss is cleared only if the backup is older by 1 s for each 1,000 names that it skipped, or a `backup` has noted it.
 
 **A storm of over 60 million names,** that a standby has not seen begin. One of 31,000 a second uses up all names in 19 hours, so some length must be left out.
+
+**Not tried.** A force or a promotion adds one offset to all parents, and so can take one that is within the margin of 2^31 across it. Only a restore looks at each counter.
 
 **Tests.** `LostNumbersTest`, `PromotionAndLossTest.aStormThatBeganAfterTheLinkWasCutIsCleared`. `RecoveryTest.aRestoreClearsOneWithWhichItSharesNothing` is expected to fail.

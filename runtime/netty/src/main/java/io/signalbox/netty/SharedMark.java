@@ -11,14 +11,15 @@ import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,9 @@ public final class SharedMark implements Mark, AutoCloseable {
   private static final int BOOT_MILLIS = BOOT_ID + Long.BYTES;
   private static final int DATA_DIRECTORY = BOOT_MILLIS + Long.BYTES;
   private static final int MAX_PATH_BYTES = 4096;
+
+  /** The newest stay though their data are gone, since an old copy may yet take their place. */
+  static final int MARKS_KEPT = 64;
 
   /** A machine that seems to have booted later than it did may have been restored with memory. */
   private static final long MAX_CLOCK_STEP_MILLIS = 5000;
@@ -67,9 +71,13 @@ public final class SharedMark implements Mark, AutoCloseable {
     String boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
     long bootId = UUID.fromString(boot).getLeastSignificantBits();
     Path directory = ownDirectoryIn(memory);
-    try (DirectoryStream<Path> others =
-        Files.newDirectoryStream(directory, it -> !it.endsWith(name))) {
-      others.forEach(SharedMark::deleteIfLeftOver);
+    try (Stream<Path> marks = Files.list(directory)) {
+      marks
+          .filter(it -> !it.endsWith(name))
+          .map(it -> Map.entry(it, -it.toFile().lastModified()))
+          .sorted(Map.Entry.comparingByValue())
+          .skip(MARKS_KEPT)
+          .forEach(it -> deleteIfLeftOver(it.getKey()));
     }
     FileChannel file = FileChannel.open(directory.resolve(name), CREATE, READ, WRITE);
     try {

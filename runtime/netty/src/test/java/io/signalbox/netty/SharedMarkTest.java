@@ -7,7 +7,9 @@ import io.signalbox.runtime.Mark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -67,14 +69,23 @@ class SharedMarkTest {
   }
 
   @Test
-  void oneIsDeletedOnlyIfItIsFreeAndItsDataIsGone() throws IOException {
+  void oneIsDeletedOnlyIfItIsOldAndFreeAndItsDataIsGone() throws IOException {
     leave("kept", data);
     leave("left-over", data.resolve("gone"));
     try (var _ = SharedMark.open(memory, "held", data.resolve("gone"), 0)) {
-      leave("new", data);
+      assertThat(directory().resolve("left-over")).exists();
+      for (String name : List.of("kept", "left-over", "held")) {
+        Files.setLastModifiedTime(directory().resolve(name), FileTime.fromMillis(1000));
+      }
+      for (int i = 0; i <= SharedMark.MARKS_KEPT; i++) {
+        leave("new-" + i, data);
+      }
     }
 
-    assertThat(directory().toFile().list()).containsExactlyInAnyOrder("kept", "held", "new");
+    assertThat(directory().toFile().list())
+        .hasSize(SharedMark.MARKS_KEPT + 3)
+        .contains("kept", "held")
+        .doesNotContain("left-over");
   }
 
   @Test

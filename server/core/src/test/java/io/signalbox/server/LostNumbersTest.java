@@ -15,8 +15,10 @@ import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.Margin;
 import io.signalbox.server.transfer.BackupNote;
+import io.signalbox.server.transfer.Branching;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.stream.IntStream;
 import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.Test;
 
@@ -142,6 +144,27 @@ class LostNumbersTest {
     rig.runFor(ofSeconds(1));
 
     assertThat(ancestry().year()).isGreaterThanOrEqualTo(2026);
+  }
+
+  @Test
+  void aLaterLossFromOneStateBeginsHigherThoughTheCeilingOvertakesIt() {
+    rig.runFor(ofSeconds(1));
+    rig.server(0).kill();
+    var store = ChangeStreamTest.blockingStore(rig, rig.clientLoop);
+    Instant date = Ancestry.FIRST_RELEASE;
+    long kept = ancestry().ceilingAt(date.plusSeconds(30));
+    rig.commit(into -> store.tables().storeTime().writeDate(kept, date.toEpochMilli(), into));
+
+    assertThat(
+            IntStream.range(0, 30)
+                .mapToObj(
+                    i ->
+                        store
+                            .look(
+                                view -> Branching.afterLoss(view, kept, date.plusSeconds(10L * i)))
+                            .aboveZxid())
+                .toList())
+        .isSorted();
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.time.InstantSource;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A promotion gives out no zxid and no name that another copy of the tree may have. */
@@ -37,16 +38,17 @@ class PromotionLeapTest {
     assertThat(next.zxid()).isGreaterThan(1L << 61);
   }
 
-  @Test
-  void aParentInAStormSkipsNamesAtItsOwnPace() {
+  @ParameterizedTest
+  @CsvSource({"50, 0064003000, 0064001000", "600, 0108003000, 0097001000"})
+  void aParentInAStormSkipsNamesAtItsOwnPace(int minutes, String storm, String calm) {
     client.must(create("/storm", PERSISTENT), create("/calm", PERSISTENT));
     client.must(multi(Client.times(3000, _ -> create("/storm/", SEQUENTIAL))));
     regions.catchUp().second.runFor(ofSeconds(1));
-    forceAfter(Duration.ofHours(10), _ -> {});
+    forceAfter(Duration.ofMinutes(minutes), _ -> {});
 
     Client fresh = regions.second.connect(0);
-    assertThat(fresh.call(create("/storm/", SEQUENTIAL)).path()).isGreaterThan("/storm/0108003000");
-    assertThat(fresh.call(create("/calm/", SEQUENTIAL)).path()).isEqualTo("/calm/0097001000");
+    assertThat(fresh.call(create("/storm/", SEQUENTIAL)).path()).isGreaterThan("/storm/" + storm);
+    assertThat(fresh.call(create("/calm/", SEQUENTIAL)).path()).isEqualTo("/calm/" + calm);
   }
 
   @Test

@@ -24,8 +24,8 @@ import java.util.stream.LongStream;
  * @param ancestry that of the new branch
  */
 public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) {
-  /** The built-in store's zxids rise in steps that are no longer. */
-  private static final Duration PERIOD_OF_ZXIDS = Duration.ofSeconds(2);
+  /** For clocks that differ. The ceiling makes up for it before another force can take effect. */
+  private static final Duration SLACK = Duration.ofSeconds(10);
 
   public long aboveZxid() {
     return leap.aboveZxid();
@@ -70,10 +70,10 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
     long ceiling = old.ceilingAt(now);
     // Whatever lies above the ceiling is unknown to the next loss, so it goes there only if it
     // must.
-    boolean fits =
-        Leap.over(keptZxid, lost.plus(PERIOD_OF_ZXIDS)).aboveZxid() <= ceiling
-            && ceiling <= Limits.MAX_SKIPPED_VERSIONSTAMP;
-    long above = fits ? ceiling : Leap.zxidsAfter(keptZxid, lost);
+    long above =
+        Math.max(
+            Leap.over(keptZxid, lost.plus(SLACK)).aboveZxid(),
+            ceiling <= Limits.MAX_SKIPPED_VERSIONSTAMP ? ceiling : 0);
     Leap leap =
         widen.apply(
             old, new Leap(Math.min(above, Limits.MAX_SKIPPED_VERSIONSTAMP), Margin.over(lost)));

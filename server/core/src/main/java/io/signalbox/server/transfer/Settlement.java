@@ -12,6 +12,7 @@ import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.TransactionBuilder;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -86,8 +87,15 @@ public final class Settlement {
 
   private void plan(long keptMillis) {
     record Plan(Branching branching, boolean isLocked, int format) {}
+    // Versions that go by time also jump at each of the store's recoveries.
+    Duration lost = Duration.ofMillis(Math.max(0, now.toEpochMilli() - keptMillis));
+    long jumped =
+        store.versionstamps().perSecond().isPresent() ? Leap.zxidsAfter(cause.keptZxid(), lost) : 0;
     BiFunction<Ancestry, Leap, Leap> widen =
-        cause instanceof SetBack it ? it.clear : (_, alone) -> alone;
+        (old, alone) ->
+            cause instanceof SetBack it
+                ? it.clear.apply(old, alone.atLeast(new Leap(jumped, 0)))
+                : alone;
     access.lookAfresh(
         view ->
             new Plan(
