@@ -45,3 +45,4 @@ The *newest* events, the bursts, the reckoning with a slowest link and two marks
 
 **The tests.** `EventRetentionTest.soTheyDoIfAProxyHoldsThem` and `allAreKeptForAClientThatReadsNothing`; `EventBudgetTest.aListenerThatKeepsUpIsSentOnAndLosesNeitherAnEventNorItsSession` and the two after it; `PersistentWatchTest.anIdleClientIsToldAgainWhatItHadAtJustOneReconnect` and the two after it.
 Three tests that demanded that old events be forgotten are gone: they and the first one are the same run to a server.
+In `EventBudgetTest`, a listener whose events were shed now expires though it has read them since, and copies go only after a reply. Both had rested on time. `ShortConnectionsTest` no longer awaits the list's answer, which would make its connections last until a ping.

@@ -33,6 +33,7 @@ In a trial, one client in five behaved like Node.js. Lists were held up for 1.5 
 Both causes with Go have been fixed. The last one kept these clients out until [it was fixed too](bug-an-event-came-for-a-watch-that-was-never-set.md). Then 150 seeds of 150 passed.
 
 Where a server has waited T for a list, it must fire a watch that may be spent, or risk losing an event. The trial's checker allowed just that, once for each one-shot watch and connection.
+It begins at 0.9 T, since clocks differ. A removed persistent watch may fire any number of times, since the server cannot tell it from one that is owed them all.
 The first form of this rule counted any T of requests without a piece, and so would have excused every old connection of Go.
 
 Node.js draws the same repeats at once if its list is within a path of a full piece. At 160 bytes that is one seed in seven. It could be known by its first xid, but a list would then end by a guess at the library, and a wrong guess puts a reply before its event.

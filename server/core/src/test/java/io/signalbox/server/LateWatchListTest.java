@@ -195,6 +195,11 @@ class LateWatchListTest extends MovingWatcher {
     watcher.must(hadOne ? read : exists("/", false));
     writer.must(Client.delete("/a"));
     assertThat(watcher.call(read).error()).isEqualTo(ErrorCode.NO_NODE);
+
+    assertGetsNoEventAfterACrash();
+  }
+
+  private void assertGetsNoEventAfterACrash() {
     rig.server(1).kill();
     watcher.cut();
     watcher.frames.clear();
@@ -206,6 +211,27 @@ class LateWatchListTest extends MovingWatcher {
     watcher.must(get("/a", false));
 
     assertThat(watcher.events()).isEmpty();
+  }
+
+  @Test
+  void norDoesOneAmongWrites() {
+    beginLike(Library.GO);
+    writer.must(Client.delete("/a"));
+    watcher.outcomes(Client.times(21, i -> i == 10 ? get("/a", true) : set("/b", "v")));
+
+    assertGetsNoEventAfterACrash();
+  }
+
+  @Test
+  void norOneJustAfterItsManyWatchesHaveMoved() {
+    beginLike(Library.GO);
+    writer.must(Client.delete("/a"));
+    watcher.outcomes(Client.times(5000, i -> exists("/n" + i, true)));
+    watcher.cut();
+    watcher.connect(1);
+    watcher.call(get("/a", true));
+
+    assertGetsNoEventAfterACrash();
   }
 
   @Test

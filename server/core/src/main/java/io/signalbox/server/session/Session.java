@@ -239,6 +239,11 @@ final class Session extends StepQueue {
 
   private void serve(List<Call> calls) {
     List<Watch> asked = watchesAskedFor(calls);
+    int together = asked.isEmpty() ? calls.size() : countTogether(calls);
+    if (together < calls.size()) {
+      serve(calls.subList(0, together));
+      return;
+    }
     ErrorCode room = asked.isEmpty() ? ErrorCode.OK : watcher.checkRoomFor(asked);
     if (room == ErrorCode.OK) {
       serve(calls, asked);
@@ -247,6 +252,20 @@ final class Session extends StepQueue {
     } else if (!watcher.beginToMakeRoom()) {
       answerAfresh(calls.getFirst(), Reply.refusal(room));
     }
+  }
+
+  /** Only a {@link Reading} takes back the subscription of a read that has set no watch. */
+  private int countTogether(List<Call> calls) {
+    int throughLastWrite = 0;
+    for (int i = 0; i < calls.size() && connection.mayBeGo() && isWrite(calls); i++) {
+      Request request = calls.get(i).request();
+      if (request instanceof Request.Write) {
+        throughLastWrite = i + 1;
+      } else if (Watch.askedFor(request).isPresent()) {
+        return throughLastWrite;
+      }
+    }
+    return calls.size();
   }
 
   private void serve(List<Call> calls, List<Watch> asked) {

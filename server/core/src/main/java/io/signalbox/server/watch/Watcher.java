@@ -14,6 +14,7 @@ import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -318,9 +319,13 @@ public final class Watcher {
    */
   public void dropUnset(List<Watch> unset, long version, Runnable then) {
     SessionUpdate update = new SessionUpdate(this);
-    if (redirection == null && client.isSurelyNewest()) {
-      garbage.dropAtOnce(unset, update);
-    }
+    boolean keepsRestored = redirection != null || !client.isSurelyNewest();
+    Predicate<Watch> stays =
+        it ->
+            keepsRestored
+                && watches.find(it) instanceof LocalSubscription local
+                && local.isRestored();
+    garbage.dropAtOnce(unset.stream().filter(stays.negate()).toList(), update);
     if (update.isEmpty()) {
       then.run();
     } else {
