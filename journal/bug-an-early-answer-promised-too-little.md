@@ -15,4 +15,4 @@ That alone failed four cases of `EarlyWelcomeTest` at syncs of 500 ms: a client 
 
 **Cost.** A client that dies just after its second attempt keeps its locks 750 ms longer, which at syncs of 500 ms is still within T + 5 s in virtual time. One that pauses for over 2 s between attempts is no longer answered early.
 
-**Tests.** `EarlyWelcomeTest.aSessionLivesForAWholeTimeoutAfterAnEarlyAnswer` and `aClientThatDiesAfterTwoAttemptsOnSlowDisksLosesItsLockInTime`. The history checker again counts every answered handshake for T.
+**Tests.** `EarlyWelcomeTest.aSessionLivesForAWholeTimeoutAfterAnEarlyAnswer` and `aClientThatDiesAfterTwoAttemptsOnSlowDisksLosesItsLockInTime`. Two tests had demanded an early answer after 4 and 6 s away, which is the fault itself. The login now comes after 1.7 s, and the other must wait for its commit. The history checker again counts every answered handshake for T.

@@ -192,7 +192,7 @@ class EarlyWelcomeTest {
   @ValueSource(ints = {0, 200, 500})
   void whoeverIsAnsweredKeepsItsLockForAsLongAsItTrustsIt(int syncMillis) {
     int answered = 0;
-    for (int awayMillis = 0; awayMillis < 3600; awayMillis += 120) {
+    for (int awayMillis = 0; awayMillis < 9000; awayMillis += awayMillis < 2400 ? 120 : 300) {
       Rig own = new Rig(awayMillis, 3);
       RandomGenerator random = own.simulation.random();
       own.store.setSyncTime(ofMillis(syncMillis));
