@@ -220,6 +220,10 @@ class FollowingImportTest {
       finish();
       Trees.awaitConnection(client);
 
+      Files.writeString(cluster.configuration(), "session.exportable=true\n", APPEND);
+      cluster.stop("server-1");
+      cluster.start("server-1");
+      Trees.awaitConnection(client);
       cluster.stop("server-1");
       Path exported = directory.resolve("exported");
       Launcher.run("export", "--dir", cluster.directory(), exported).orThrow();
