@@ -15,7 +15,8 @@ To owe every resumed session a seat needs no format. But a client would then pas
 
 **Cost.** Eight bytes in each session's state. Until an upgrade is confirmed, that reconnect does pass the limit. A name that is used with two passwords has twice the sessions.
 
-**An attempt to break it** showed that old sessions were evicted as they added a new password. A session that is older than the limit, or has a seat and an ephemeral, now always gets its seat. So a tenant that sets out to can pass the bound with a wrong password and an ephemeral.
+**An attempt to break it** showed that old sessions were evicted as they added a new password. A session that is older than the limit now always gets its seat. We first spared each owner of an ephemeral too, and the same tester passed the bound that way.
+So a younger session that adds a password which has no room left is taken away, as for any login.
 
 ## What is left
 

@@ -150,7 +150,7 @@ class StrangersTest extends WithOperator {
     limit(user("ann"), 0, 0, 0, 1);
     client.must(Client.auth("digest", "ann:right"), exists("/", false));
     Client second = rig.connect(1);
-    second.must(Client.auth("digest", "ann:wrong"), exists("/", false));
+    second.must(Client.auth("digest", "ann:wrong"), create("/own", EPHEMERAL));
     second.send(Client.auth("digest", "ann:right"));
     int read = second.send(exists("/", false));
     rig.runFor(ofSeconds(1));

@@ -427,10 +427,8 @@ class TenantLimitsTest extends WithOperator {
     List<Client> old = List.of(client, rig.connect(1));
     old.forEach(it -> it.must(auth("digest", "ann:old")));
     limit(user("ann"), 0, 0, 0, 1);
-    Client holder = rig.connect(2);
-    holder.must(auth("digest", "ann:other"), create("/lock", EPHEMERAL));
 
-    for (Client each : List.of(old.getFirst(), old.getLast(), holder)) {
+    for (Client each : old) {
       each.must(auth("digest", "ann:new"), SET);
     }
   }

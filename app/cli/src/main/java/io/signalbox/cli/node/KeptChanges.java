@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.signalbox.server.audit.AuditLines;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -59,6 +60,11 @@ final class KeptChanges {
         Files.move(newer, older, StandardCopyOption.REPLACE_EXISTING);
       }
       Files.write(newer, kept, ISO_8859_1, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+      // So that no line is there twice, nor is kept again after a restart.
+      try (var blanked = new RandomAccessFile(leaving.toFile(), "rw")) {
+        blanked.seek(siftedBytes);
+        blanked.write(" ".repeat(end - 1).getBytes(ISO_8859_1));
+      }
     }
     siftedBytes += end > 0 ? end : text.length();
     if (text.length() < CHARS_OF_A_STEP) {

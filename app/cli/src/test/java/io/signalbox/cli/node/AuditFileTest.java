@@ -56,6 +56,19 @@ class AuditFileTest {
   }
 
   @Test
+  void aRestartKeepsNoChangeTwice() throws IOException {
+    List<String> lines =
+        IntStream.range(0, 100_000).mapToObj(i -> "operation=delete\tzxid=" + i).toList();
+    KeptChanges kept = new KeptChanges(file());
+    kept.take(Files.write(file(), lines), Long.MAX_VALUE);
+    kept.sift(Long.MAX_VALUE);
+
+    new KeptChanges(file()).take(Files.createFile(file()), Long.MAX_VALUE);
+
+    assertThat(Files.readAllLines(directory.resolve("audit.log.changes"))).isEqualTo(lines);
+  }
+
+  @Test
   void eventsThatFindNoRoomAreCounted() throws IOException {
     AuditFile log = new AuditFile(file(), Long.MAX_VALUE, meters, "serverStart");
     AuditEvent event = new AuditEvent.Reaped("/" + "x".repeat(8000));

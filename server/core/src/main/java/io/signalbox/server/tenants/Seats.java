@@ -177,11 +177,8 @@ public final class Seats {
                   it.isEmpty() || (!claim.passwords.isEmpty() && it.containsAll(claim.passwords)));
     }
 
-    /** One that has a seat, and adds a password, must not lose its locks for that. */
     private boolean isOwed(Claim claim, ReadView view) {
       return claim.owed == Owed.YES
-          || (!view.get(table.seatOf(claim.session)).isEmpty()
-              && !view.get(view.tables().nodes().ephemerals(claim.session, "", 1)).isEmpty())
           || (claim.owed == Owed.IF_OLDER_THAN_THE_LIMIT
               && view.get(view.tables().sessions().state(claim.session)).firstEpoch()
                   <= limit.rule().since());
