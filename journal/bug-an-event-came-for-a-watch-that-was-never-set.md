@@ -19,9 +19,10 @@
 **A failed attempt** decided as soon as the node was read. The same watch may still be armed then, with its delete on the way. The events now go first, and are saved with the removal.
 
 The fix at first missed a read among pipelined writes, which is served with them. The checker found that on real processes. It also held off while a session's subscriptions were being redirected.
+And it went too far: the checker saw a client get a later change's event, since its first was in the shared feed, and its subscription had gone. One now stays unless all its events are saved, and so may fire again like any spent watch.
 
 **The cost.** Such a read takes Go and Node.js two commits, where it took one or none. Any read of theirs with a watch ends a batch of writes.
 
 **What is left.** A request whose reply was lost in the crash may have set its watch, for all that a server can know, and so that may fire too.
 
-**The tests.** `LateWatchListTest.aReadThatFoundNoNodeLeavesNoWatchToBePresumed` and the four after it. The checker now has that client.
+**The tests.** `LateWatchListTest.aReadThatFoundNoNodeLeavesNoWatchToBePresumed` and the five after it. The checker now has that client.

@@ -234,6 +234,23 @@ class LateWatchListTest extends MovingWatcher {
     assertGetsNoEventAfterACrash();
   }
 
+  /** Only its subscription can find that event in the shared feed. */
+  @Test
+  void butItStaysForAnEventThatIsNotSaved() {
+    crowd(9, get("/a", true));
+    beginLike(Library.GO);
+    watcher.must(get("/a", true));
+    watcher.stopReading();
+    for (Op op : List.of(set("/a", "v"), get("/a", true), Client.delete("/a"), get("/a", true))) {
+      watcher.send(op);
+      rig.runFor(ofMillis(100));
+    }
+
+    moveWith(watcher.setWatches(List.of("/a"), NONE, NONE));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
   @Test
   void butAClientThatMissedItsReplyStillGetsTheEventOfItsEarlierWatch() {
     beginLike(Library.GO);

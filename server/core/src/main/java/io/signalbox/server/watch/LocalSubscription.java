@@ -76,6 +76,9 @@ final class LocalSubscription {
   /** Whether a one-shot watch has been set again since that event, on a node that exists. */
   boolean isArmedAgain;
 
+  /** Whether one of its events has been passed over, and will never be saved. */
+  private boolean hasSkippedEvent;
+
   /** A one-shot watch's last events of the other types. Any of the three is zero once saved. */
   private long createdZxid;
 
@@ -169,19 +172,26 @@ final class LocalSubscription {
   void noteSent(Change event) {
     switch (event.type()) {
       case CREATED -> {
+        hasSkippedEvent |= createdZxid > 0;
         createdZxid = event.zxid();
         createdOrdinal = event.ordinal();
       }
       case DELETED -> {
+        hasSkippedEvent |= deletedZxid > 0;
         deletedZxid = event.zxid();
         deletedOrdinal = event.ordinal();
       }
       case DATA_CHANGED, CHILDREN_CHANGED -> {
+        hasSkippedEvent |= changedZxid > 0;
         changedZxid = event.zxid();
         changedOrdinal = event.ordinal();
         isArmedAgain = false;
       }
     }
+  }
+
+  boolean canSaveAllEvents() {
+    return !hasSkippedEvent && (changedZxid == 0 || !(isArmedAgain || watch.isPersistent()));
   }
 
   /**
@@ -191,6 +201,7 @@ final class LocalSubscription {
    */
   void takeUnsaved(Collection<Change> into) {
     if (!watch.isPersistent()) {
+      hasSkippedEvent = !canSaveAllEvents();
       boolean isData = watch.kind() == Watch.Kind.DATA;
       EventType changed = isData ? EventType.DATA_CHANGED : EventType.CHILDREN_CHANGED;
       add(isArmedAgain ? 0 : changedZxid, changedOrdinal, changed, into);
