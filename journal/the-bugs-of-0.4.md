@@ -18,52 +18,56 @@ Each bug that is fixed has [an entry of its own](README.md#the-bugs-of-version-0
 ## A second look at the core
 
 Another model then tried what the first had left out: lost power with torn writes, damaged files, cut zones, 15 joins, 9 removals and 6 changes of the copies. Over 229,000 writes, 610,160 replies and 1.3 million events showed no loss and no wrong reply.
-It found [a quota that miscounted](bug-a-new-quota-missed-its-own-transaction.md), and four of the store's faults below.
+It found [a quota that miscounted](bug-a-new-quota-missed-its-own-transaction.md), and four faults of the store's [moves](bug-a-move-filled-healthy-nodes.md) and [status](bug-the-store-counted-on-a-hung-disk.md).
+
+A third recorded 474,277 replies and 1.9 million events under drains, proxies, pauses and cuts, and found none wrong. Four of its five finds needed `force-rejoin`, and the worst [tore transactions](bug-a-force-tore-transactions.md).
 
 ## Attempts to break the fixes
 
-| Fixes | What a new model found |
+Each row is a new model, with the real programs.
+
+| Fixes | What it found |
 |---|---|
 | Backups, restores and moves | Seven faults. In the worst, a planned move skipped its checks when another store answered at the old one's address, and two clusters gave out one lock. |
-| Sessions | Five faults, two of them new: kazoo lost sessions in an outage beside a dead server, and in a batch that it read slowly. |
-| The standby, the archive and undo | It only read them, and ran nothing. Its leads are below. |
-| The store, the import, quotas and containers | None has tried yet. |
+| Pauses, cuts and closes | Five faults, two of them new: kazoo lost sessions in an outage beside a dead server, and in a batch that it read slowly. |
+| Drains and lists of watches | Four, all new. In the worst, a session that was given up for a gap [gave a lock two holders](bug-a-gap-gave-a-lock-two-holders.md). |
+| The standby, the archive and undo | Eight, in undo and in names after a promotion. No acknowledged write was missing from a standby. |
+| The store and certificates | Three. In the worst, a force after damage had the last copies ask to be wiped. |
+| Names across losses, and undo from a backup | Ten, four of them in the new `restore FILE --path`. Three came from the mends of its earlier finds. |
+| Unconfirmed events, handshakes and deadlines | Three, all new: two holders of a lock beside a full port, a first write that waited for 10 s, and [listeners that filled the store](bug-a-replay-never-caught-up.md). The first fix was undone. |
+| Quotas, limits and imported passwords | Four, all new. A quicker release under a limit broke other calls, and was undone. |
 
-Each fix's entry says which of those are mended.
+So most sets of fixes made a new bug, and the tests in virtual time had passed each of those. The mends of these finds were checked by their own tests or by the finder's script, and no further model has tried to break them.
+Nor has one tried the fixes for hung disks, unequal memory, the handover, the console, `import --follow` or requests near the limits of size.
 
-The released 0.4's own `chaos` took a cluster forward, back, forward again and through the confirmation, with the fixes as they were before those attempts. Every promise held over 631,589 requests and 31 faults, in one run on crowded cores. What the fixes cost in speed has not been measured.
+## Other checks
 
-**Leads,** from reading only:
+**The upgrade.** The released 0.4's own `chaos` twice took a cluster forward, back, forward again and through the confirmation, on crowded cores, and each time before the last fixes. Every promise held, over 631,589 requests with 31 faults, and over 424,855 with 30.
 
-- An undo may bring back a consumed job, if that was set after the moment and made again with its latest data. It may also bring back a lease that was made again and has ended.
-- `standby --off` on an old primary may take back the stop of a `promote` that was killed, after a forced one has made the standby serve.
+**Speed.** `bin/measure signalbox --rates 150000 --fleet '--seconds 15'` ran in turns on a machine of 32 cores, which that rate saturates. The spread is wider than any difference. The worst run had 2.2 cores stolen by the host, and no p99 for its writes.
 
-**Left over from the fixes,** with no test yet:
+| | Writes a second | A server's µs for each |
+|---|---|---|
+| 0.4 | 125,933, 133,797, 141,250 | 94, 90, 95 |
+| With nearly all the fixes | 114,518, 151,441, 141,603 | 106, 88, 89 |
 
-- After a server's crash, Go or Node.js that sends no list of watches for T can get an event for a watch that it never had: that of a `getData` which found no node. That is new, and comes from firing unlisted watches in place of letting a reply pass them. It was seen once.
-- A forced promotion allows for 4.6 million names in a storm of creates that begins after the link is cut.
-- A wrong clock that the archiver shares with a server still spoils the archive's times.
-- A second `restore --overwrite` undoes what clients have set since the first, and the runbook's copy from a backup starts counters again.
-- On FoundationDB, a true neighbour that arrives after the standby still blocks its promotion.
+On FoundationDB one fix [does cost](bug-a-hidden-knob-stopped-every-server.md).
 
-## Not reached
+## What is open
 
-No fix has been tried for these. Each was shown on real processes, unless it says "by reading". The causes are from reading.
+The [known issues](../README.md#known-issues) list all of it.
 
-| What happens | Cause |
+| Where it stands | Bugs |
 |---|---|
-| One multi exhausts a server's heap, under many persistent watches or with `auth` ACLs of a long name. | What it writes is built whole, and measured afterwards. |
-| A stranger's refused multi of hard limits freezes a serving loop, and live clients lose their locks. | `QuotaRights.want` walks the subtree for each step, before any right is checked. |
-| Concurrent writers pass a hard quota. | They do not conflict on its usage. |
-| By reading: an abandoned handshake's writes can land late, damage can gather unseen on every copy, and a loaded TTL node can go early. | The session is opened all the same; files are checked only when read; the source's clocks are trusted. |
-| Replacing a dead node of six makes a store that is three quarters full refuse writes for the whole copy. | `Planner` makes the replica sets afresh, so a healthy node swaps its whole share at once. |
-| A fourth zone gets next to no data, and two old nodes get half as much again. | `Planner` fills the sets greedily, and uses the old zones up first. |
-| `status` lets a node be stopped beside a hung or nearly full disk. An emptied store stays full beside a hung one. | It goes by the round that a voter has received, and any node's old report of a full memory counts. |
-| A voter with little memory stops all writes for 14 s when it leads. | The leader judges the order log by its own bound. |
-| `certificates --renew` without the authorities makes new ones, and the next restart locks all clients out. | A missing folder means a first run. |
-| A store node cannot go back to 0.3 once the tree has grown. `deleteall` cannot empty a full store. `import --incomplete` refuses a zeroed log. | 0.3 needs more memory; ZooKeeper's shell takes no long list; `LogFile` ignores the option at the header. |
-| On FoundationDB, large writes keep dead clients' locks until T + 14 s, and sets can fill the store for good. | A busy writer never asks for a read version, and so escapes the throttle; nothing sweeps the records of counts. |
-| A client's certificate passes for a node's if its authority is a renewed or intermediate one of the cluster's. | The guard compares certificates, not keys. |
-| By reading: whoever reads an imported session's ephemeral can take that session. A stranger can use up a user's limit, fill the store with watches, or rotate the audit log away. | Its password follows from its id; limits go by the name alone, and by session. |
-| Telegraf drops all of `mntr`. It also counts a store node as out once all the first nodes have been replaced. | Our own lines lack `zk_`; only the seeds are asked. |
-| The console and `inspect sessions` leave a paused server's clients out without a word, and call a held semaphore free. | Not traced. |
+| Tried, and undone | [Clients that lack a server's open files](bug-resumptions-waited-behind-new-sockets.md). [A release that waits under a limit](bug-limits-held-up-releases-and-evicted-old-sessions.md). |
+| Argued to be beyond mending, and another model failed to refute that | [A primary while it is cut off](bug-a-cut-off-primary-serves-on.md). [An older copy and then a newer one](bug-each-loss-had-its-own-margin.md#what-no-rule-can-mend). [A ZooKeeper member out of reach](what-no-import-or-archive-can-know.md). [Short pieces of a list, and repeats](what-no-server-can-tell-of-events.md). |
+| Argued so, but another model saw a fix to try | [A full backlog, and a missing log](what-no-import-or-archive-can-know.md). [`fdbrestore` within a lease](bug-a-lone-nodes-old-disk-kept-sessions.md). [A busy listener's expiry](bug-a-replay-never-caught-up.md). |
+| Not reached | [The store node that stayed behind](bug-a-store-node-stayed-behind.md), the time to return after a crash of the whole store, a standby's first copy of an overloaded primary, and memory beyond the budgets. |
+
+**Leads** that nobody has run:
+
+- Names that have jumped several times can pass 2^31.
+- `restore --overwrite` may give out a version of lost history.
+- A killed undo may leave a container that is never reaped.
+- `status` advises a restore when it merely cannot ask some nodes.
+- Events, forces and moves beside nodes of 0.4. Hedged commits and quotas on FoundationDB. Curator across a promotion.
