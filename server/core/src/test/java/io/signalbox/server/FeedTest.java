@@ -123,6 +123,8 @@ class FeedTest {
     writer.must(set("/a", "v"));
     Op sets = multi(nCopies(100, set(far, "v")).toArray(Op[]::new));
     IntStream.range(0, 180).forEach(_ -> writer.must(sets));
+    // A version from among the sets would split the backlog into two parts that it can hold.
+    rig.runFor(ofSeconds(2));
     rig.server(1).store().setCut(false);
     rig.await(() -> !watcher.isConnected());
 
