@@ -11,7 +11,7 @@
 **The fix.** All that keeps a session alive or ends it is now hedged alike: ticks, heartbeats, handshakes, polls and small cleanups (`HedgedStore`). A round has as many copies as all fail only one time in four, which is nine at 85%. Only past that is the store taken to be out.
 A commit is copied only if it conflicts with itself. One copy may be aborted by another whose outcome is lost, so a conflict is reported only once all have ended.
 
-The clock now leaves an outage out whole, but for the usual wait between two ticks and the attempt that ended it. It learns that wait (`Rhythm`), so on slow disks it also no longer takes a sync of up to 1 s for a stall. That brought a cleanup with one conflict, at syncs of 850 ms, within T + 5 s.
+The clock now leaves an outage out whole, but for the usual wait between two ticks and the attempts that ended it. It learns that wait (`Rhythm`), so on slow disks it also no longer takes a sync of up to 1 s for a stall. That brought a cleanup with one conflict, at syncs of 850 ms, within T + 5 s.
 
 These are the seconds after T = 40 s at which the latest of twelve locks went, in virtual time.
 
@@ -25,6 +25,8 @@ These are the seconds after T = 40 s at which the latest of twelve locks went, i
 Sixty live clients of 4 s lost no session in 200 s at any of twelve settings, from 33 to 95%. Neither real store was made to fail so.
 
 **A wrong guess.** We first kept the ticker's short average as the judge of an outage. At 80% it crossed 85% so often that locks went 40 s late.
+
+We also counted from the last of the attempts that ended an outage. But each waiting tick first sits out its own failure, so the store had been back for a while, and three outages put a lock off by more than their length. It now counts from the first, for two usual waits at most.
 
 **Not chosen.** Servers could vouch to each other for their live clients. That is a second way to keep a session, and does nothing for a client between two servers.
 

@@ -80,7 +80,7 @@ public final class StoreClock {
 
   /**
    * As {@link #tick}, if the store has failed a call since the last one. Of an outage it counts the
-   * usual wait before it, and the attempt that ended it.
+   * usual wait before it, and the attempts that ended it.
    */
   public void tickAfterFailure(long version, long sentNanos, long nowNanos) {
     long stepNanos = nowNanos - lastTickNanos;

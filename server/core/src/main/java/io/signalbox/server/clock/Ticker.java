@@ -46,6 +46,7 @@ public final class Ticker {
    * Some ticks that were confirmed together, as the newest of them saw the store.
    *
    * @param sentNanos is no later than the version
+   * @param firstSentNanos when the first of their successful attempts was sent
    * @param metFailure whether any of them had to be tried again
    * @param mostlyWorks whether enough recent attempts have succeeded for hedging to make up for the
    *     rest
@@ -55,6 +56,7 @@ public final class Ticker {
       long version,
       Membership membership,
       long sentNanos,
+      long firstSentNanos,
       boolean metFailure,
       boolean mostlyWorks) {}
 
@@ -119,8 +121,10 @@ public final class Ticker {
     Seen newest = null;
     int count = 0;
     boolean metFailure = false;
+    long firstSentNanos = context.loop().nowNanos();
     while (!underWay.isEmpty() && underWay.getFirst().seen instanceof Seen seen) {
       count++;
+      firstSentNanos += Math.min(0, seen.sentNanos - firstSentNanos);
       metFailure |= underWay.remove().metFailure;
       newest = newest == null || seen.version >= newest.version ? seen : newest;
     }
@@ -132,6 +136,7 @@ public final class Ticker {
               newest.version,
               newest.membership,
               newest.sentNanos,
+              firstSentNanos,
               metFailure,
               !isOut() && !hedging.failsTooOften()));
     }

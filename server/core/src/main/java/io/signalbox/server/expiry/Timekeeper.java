@@ -217,7 +217,7 @@ public final class Timekeeper {
     if (hedged.failsTooOften() || (tick.metFailure() && !tick.mostlyWorks())) {
       clock.tickInOutage(tickedVersion, tickedNanos);
     } else if (tick.metFailure()) {
-      clock.tickAfterFailure(tickedVersion, tick.sentNanos(), tickedNanos);
+      clock.tickAfterFailure(tickedVersion, tick.firstSentNanos(), tickedNanos);
     } else {
       clock.tick(tickedVersion, tickedNanos);
     }
