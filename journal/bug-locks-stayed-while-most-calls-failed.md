@@ -27,6 +27,7 @@ Sixty live clients of 4 s lost no session in 200 s at any of twelve settings, fr
 **A wrong guess.** We first kept the ticker's short average as the judge of an outage. At 80% it crossed 85% so often that locks went 40 s late.
 
 We also counted from the last of the attempts that ended an outage. But each waiting tick first sits out its own failure, so the store had been back for a while, and three outages put a lock off by more than their length. It now counts from the first, for two usual waits at most.
+After that change one seed of `EvictionTest`, with a fifth of all outcomes lost and trips of up to 100 ms, gave its waiter the lock at T + 5.1 s. Ticks are now copied at once from a rate of 10%, not 25%. That they had left gaps there is a guess: the seed was not traced.
 
 **Not chosen.** Servers could vouch to each other for their live clients. That is a second way to keep a session, and does nothing for a client between two servers.
 

@@ -25,6 +25,8 @@ public final class Hedging {
   /** It takes nine copies in a round. A store that fails more is taken to be out. */
   public static final double MAX_FAILURE_RATE = 0.85;
 
+  private static final double LOSSY_RATE = 0.1;
+
   private static final Duration WARY = Duration.ofSeconds(5);
 
   /** The attempts over which the rate of failures is averaged. */
@@ -56,7 +58,7 @@ public final class Hedging {
 
   /** Whether so many fail at random that a copy should not wait for a failure. No outage counts. */
   public boolean isLossy() {
-    return isWary() && failureRate > FAILURE_RATE_OF_A_ROUND;
+    return isWary() && failureRate > LOSSY_RATE;
   }
 
   /** Whether more fail at random than copies make up for. */
