@@ -20,6 +20,9 @@ final class ArchiveClock {
   /** If no server has ticked in so many looks, none runs. */
   private static final int QUIET_LOOKS = 5;
 
+  /** Just after an outage of the store, ticks are old though no clock is wrong. */
+  private static final int SKEWED_LOOKS = 3;
+
   private final Consumer<String> warn;
 
   /** No later change is earlier. */
@@ -36,6 +39,7 @@ final class ArchiveClock {
   private long staleThrough;
 
   private int quietLooks;
+  private int skewedLooks;
   private boolean hasWarned;
 
   /**
@@ -54,7 +58,8 @@ final class ArchiveClock {
             .orElse(asked);
     boolean agrees = Math.abs(asked - servers) <= MAX_SKEW.toMillis();
     long tick = ticks.stream().mapToLong(LastTick::versionstamp).max().orElse(0);
-    if (!agrees && !hasWarned && lastTick != 0 && tick != lastTick) {
+    skewedLooks = agrees ? 0 : skewedLooks + (lastTick != 0 && tick != lastTick ? 1 : 0);
+    if (skewedLooks == SKEWED_LOOKS && !hasWarned) {
       hasWarned = true;
       warn.accept(
           "this machine's clock is %,d s from the servers', so the archive's times may be too early: set them right"
