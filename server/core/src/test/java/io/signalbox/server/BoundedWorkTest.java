@@ -201,11 +201,14 @@ class BoundedWorkTest {
   }
 
   @Test
-  void aMultiOfThemReadsNoMoreThanAnyOther() {
+  void aMultiOfThemHoldsNoMoreAndWalksEachSubtreeTwice() {
     Op limits = multi(hardLimitsOnHeavySubtrees());
+    long before = rig.store.scannedBytes();
     int xid = owner.send(limits);
 
     assertThat(rig.mostBytesUnderWay(0, () -> owner.hasReply(xid))).isLessThan(8 << 20);
+    // Each subtree is surveyed and counted, and the recount in the background reaches some.
+    assertThat(rig.store.scannedBytes() - before).isLessThan(3L * 20 * 120 * 16_000);
   }
 
   /** Tiny requests. Who may make each depends on the 2 MB of nodes that it covers. */

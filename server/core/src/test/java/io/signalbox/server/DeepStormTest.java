@@ -64,8 +64,8 @@ class DeepStormTest {
 
     // The last few to reach the owner are too few to be worth a transaction ahead of time.
     asked.sort(Comparator.comparingLong(it -> it.client.reply(it.xid).zxid()));
+    assertThat(asked).allMatch(it -> it.client.reply(it.xid).error() == ErrorCode.OK);
     for (Asked each : asked.subList(0, asked.size() - WAVE)) {
-      assertThat(each.client.reply(each.xid).error()).isEqualTo(ErrorCode.OK);
       assertThat(each.client.lastHeard.minus(each.sent)).isLessThan(trips.plus(GAP).plusMillis(3));
     }
   }

@@ -264,6 +264,29 @@ class EarlyWelcomeTest {
     moving.must(get("/lock", false));
   }
 
+  /** No heartbeat would cover an early answer for a whole timeout. */
+  @Test
+  void afterALongerAbsenceItWaitsOnlyForTheAttach() {
+    Client moving = lockHolder(10_000);
+    moving.must(Client.setAcl("/lock", AclTest.ANN_ALL));
+    moving.pinging = false;
+    giveUpTwoAttempts(rig, moving);
+    rig.runFor(ofMillis(4000));
+    ModelStore.Hold attach = rig.store.holdNext(Rig.writesFor(moving));
+    int frames = moving.frames.size();
+    moving.beginToConnect(0);
+    assertThat(rig.simulation.runUntil(moving::wasAnswered, ofMillis(100))).isFalse();
+
+    attach.release();
+    assertThat(rig.simulation.runUntil(moving::wasAnswered, ofMillis(100))).isTrue();
+    moving.send(AclTest.AS_ANN);
+    rig.runFor(ofMillis(100));
+
+    assertThat(moving.frames).hasSize(frames + 1);
+    moving.ping();
+    moving.must(get("/lock", false));
+  }
+
   /** A second answer to its handshake would be taken for a reply. */
   @Test
   void aClientWhoseSessionEndsMeanwhileIsHungUpOn() {
@@ -344,7 +367,7 @@ class EarlyWelcomeTest {
     assertThat(rig.simulation.runUntil(moving::wasAnswered, ofMillis(100))).isEqualTo(isEarly);
     if (!isEarly) {
       attach.release();
-      rig.await(moving::wasAnswered);
+      assertThat(rig.simulation.runUntil(moving::wasAnswered, ofMillis(100))).isTrue();
     }
     rig.server(0).kill();
     rig.runFor(moving.lastSent.plusSeconds(30).minus(rig.now()));

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers whose listeners may keep 128 kB each in the store, and a writer that makes 12 kB/s. */
 class EventBudgetTest extends MovingWatcher {
@@ -73,6 +74,41 @@ class EventBudgetTest extends MovingWatcher {
     assertGetsTheNextEvent("/a");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Only a reconnect confirms its events",
+      withExceptions = AssertionError.class)
+  void oneThatKeepsUpKeepsItsConnection() {
+    watcher.must(addWatch("/a", true));
+    churn(100);
+    assertThat(watcher.isConnected()).isTrue();
+    watcher.must(exists("/", false));
+
+    assertGetsTheNextEvent("/a");
+  }
+
+  @Test
+  @ExpectedToFail(value = "No reply has confirmed them", withExceptions = AssertionError.class)
+  void oneThatHasCaughtUpKeepsItsSession() {
+    watcher.must(addWatch("/a", true));
+    watcher.fallBehind();
+    churn(100);
+    watcher.resumeReading();
+    rig.runFor(ofSeconds(40));
+
+    assertGetsTheNextEvent("/a");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Likewise", withExceptions = AssertionError.class)
+  void soItDoesAfterTheEventsOfOneRequest() {
+    fallBehindByOneRequest();
+    watcher.resumeReading();
+    rig.runFor(ofSeconds(40));
+
+    assertGetsTheNextEvent("/a");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 9})
   void aListenerThatKeepsUpIsSentOnAndLosesNeitherAnEventNorItsSession(int others) {
@@ -95,6 +131,7 @@ class EventBudgetTest extends MovingWatcher {
 
     assertGetsTheNextEvent("/a");
     assertThat(distinctEvents(watcher)).isEqualTo(661);
+    assertThat(storedBytes(rig)).isLessThan(others == 0 ? 600_000 : 1_500_000);
   }
 
   /** The first client stands for the proxy. */
@@ -134,9 +171,7 @@ class EventBudgetTest extends MovingWatcher {
     assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/a")));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theEventsOfOneRequestNeedRoomTooAndAreNotLostInSilence(boolean catchesUp) {
+  private void fallBehindByOneRequest() {
     List<String> paths = new ArrayList<>(createLongPaths(writer));
     paths.addAll(createLongPaths(writer));
     watcher.must(create("/lock", EPHEMERAL), addWatch("/a", true));
@@ -146,6 +181,12 @@ class EventBudgetTest extends MovingWatcher {
     rig.runFor(ofSeconds(300));
 
     assertThat(storedBytes(rig)).isLessThan(50_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theEventsOfOneRequestNeedRoomTooAndAreNotLostInSilence(boolean catchesUp) {
+    fallBehindByOneRequest();
     if (catchesUp) {
       watcher.resumeReading();
       watcher.must(exists("/", false));

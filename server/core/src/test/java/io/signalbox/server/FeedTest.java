@@ -110,8 +110,7 @@ class FeedTest {
     assertThat(newcomer.hasReply(read)).isTrue();
   }
 
-  @Test
-  void aLoopThatHasMissedMoreThanItCanHoldHangsUpAndItsSessionsLoseNothing() {
+  private void missALargeBacklog() {
     String far = "/" + "p".repeat(8000);
     writer.must(create(far, PERSISTENT));
     for (int i = 0; i < 9; i++) {
@@ -123,6 +122,24 @@ class FeedTest {
     writer.must(set("/a", "v"));
     Op sets = multi(nCopies(100, set(far, "v")).toArray(Op[]::new));
     IntStream.range(0, 180).forEach(_ -> writer.must(sets));
+  }
+
+  @Test
+  void aLoopThatIsBackRightAfterALargeBacklogLosesNoEvent() {
+    missALargeBacklog();
+    rig.server(1).store().setCut(false);
+    rig.await(() -> !watcher.isConnected() || !watcher.events().isEmpty());
+
+    if (watcher.events().isEmpty()) {
+      assertThat(watcher.connect(1)).isTrue();
+      watcher.must(watcher.setWatches(List.of("/a"), List.of(), List.of()));
+    }
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  @Test
+  void aLoopThatHasMissedMoreThanItCanHoldHangsUpAndItsSessionsLoseNothing() {
+    missALargeBacklog();
     // A version from among the sets would split the backlog into two parts that it can hold.
     rig.runFor(ofSeconds(2));
     rig.server(1).store().setCut(false);

@@ -17,13 +17,16 @@ import io.signalbox.contract.Transaction;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.schema.Tables;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A long time to live that began before a load or an upgrade, and that only its mtime dates. */
 class InheritedTtlTest {
@@ -80,6 +83,20 @@ class InheritedTtlTest {
     load();
 
     checkGoesAt(TTL);
+  }
+
+  /** Unlike the others' sources, this one has really run for that long. */
+  @Test
+  @ExpectedToFail(value = "A backup carries no ages", withExceptions = AssertionError.class)
+  void aRestoredNodeHasJustTheTimeThatWasLeftAtItsBackup() {
+    Rig old = new Rig(1);
+    old.connect(0).must(withTtl("/t", TTL));
+    old.runFor(ofMinutes(12));
+    ahead = ofMinutes(12);
+    startServer();
+    assertThat(new Copy(old).finish().load(rig)).isCompleted();
+
+    checkGoesAt(ofMinutes(8));
   }
 
   @Test
@@ -140,6 +157,35 @@ class InheritedTtlTest {
     ahead = ofSeconds(secondsAhead);
 
     checkGoesAt(rig.now().plus(TTL));
+  }
+
+  @Test
+  @ExpectedToFail(value = "That note is not read", withExceptions = AssertionError.class)
+  void unlessThePreviousVersionNotedTheWallClocksForIt() {
+    upgradeWithANoteOfTheWallClocks();
+
+    checkGoesAt(TTL);
+  }
+
+  @Test
+  void suchANoteCostsItsWholeTimeAtMost() {
+    upgradeWithANoteOfTheWallClocks();
+
+    checkGoesBetween(TTL, rig.now().plus(TTL));
+  }
+
+  private void upgradeWithANoteOfTheWallClocks() {
+    setAndForgetItsAge();
+    long wallMillis = rig.now().toMillis();
+    byte[] origin = ByteBuffer.allocate(12).putLong(wallMillis).putInt(3).array();
+    Key key = new Key("ytime\0c".getBytes(UTF_8));
+    Tables tables = Tables.of(rig.store.versionstamps());
+    rig.commit(into -> tables.storeTime().write(0, Map.of(), into));
+    Transaction noting =
+        Transaction.blind(List.of(new Mutation.SetVersionstampedValue(key, 0, origin)));
+    rig.<Outcome>ask(done -> rig.store.connect(rig.clientLoop).commit(noting, done));
+    startServer();
+    ahead = ofDays(1);
   }
 
   private void setAndForgetItsAge() {
@@ -325,14 +371,14 @@ class InheritedTtlTest {
   }
 
   private void checkGoesAt(Duration end) {
-    checkGoesAt("/t", end);
+    checkGoesBetween(end, end);
   }
 
-  private void checkGoesAt(String path, Duration end) {
-    rig.runFor(end.minusSeconds(1).minus(rig.now()));
+  private void checkGoesBetween(Duration earliest, Duration latest) {
+    rig.runFor(earliest.minusSeconds(1).minus(rig.now()));
     Client client = rig.connect(server);
-    client.must(exists(path, false));
-    rig.runFor(ofSeconds(8));
-    assertThat(client.call(exists(path, false)).error()).isEqualTo(ErrorCode.NO_NODE);
+    client.must(exists("/t", false));
+    rig.runFor(latest.minus(earliest).plusSeconds(8));
+    assertThat(client.call(exists("/t", false)).error()).isEqualTo(ErrorCode.NO_NODE);
   }
 }

@@ -47,12 +47,12 @@ abstract class MovingWatcher {
     Duration listed = rig.now();
     rig.await(() -> !watcher.isConnected());
     watcher.beginToConnect(1);
-    rig.runFor(listed.plusSeconds(9).minus(rig.now()));
+    rig.runFor(listed.plusMillis(9900).minus(rig.now()));
     assertThat(watcher.wasAnswered()).isFalse();
     writer.must(exists("/lock", true));
     watcher.cut();
     watcher.beginToConnect(0);
-    rig.runFor(ofSeconds(6));
+    rig.runFor(ofSeconds(4));
     assertThat(writer.events()).containsExactly("DELETED /lock");
     assertThat(watcher.wasAnswered()).isTrue();
     assertThat(watcher.isConnected()).isFalse();

@@ -209,13 +209,60 @@ class PersistentWatchTest {
     crowd(others, "/a");
     watcher.must(addWatch("/a", true));
     writer.must(Client.times(1000, _ -> set("/a/b", "old")));
+    setOnceAMinute();
+
+    assertThat(eventsAtAReconnect()).hasSize(1007);
+    assertThat(eventsAtAReconnect()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only a reply confirms an event", withExceptions = AssertionError.class)
+  void anIdleClientIsNotToldAgainWhatItHadLongAgo() {
+    assertThat(eventsLongAfter(1, 0)).containsExactly("DELETED /a/b");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Likewise", withExceptions = AssertionError.class)
+  void norIsOneInACrowd() {
+    assertThat(eventsLongAfter(1, 20)).containsExactly("DELETED /a/b");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Likewise", withExceptions = AssertionError.class)
+  void norMoreThanTheLastOfAThousandEvents() {
+    assertThat(eventsLongAfter(1000, 0)).hasSizeLessThan(210).endsWith("DELETED /a/b");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Likewise", withExceptions = AssertionError.class)
+  void norMoreThanThoseInACrowd() {
+    assertThat(eventsLongAfter(1000, 20)).hasSizeLessThan(210).endsWith("DELETED /a/b");
+  }
+
+  private List<String> eventsLongAfter(int sets, int others) {
+    crowd(others, "/a");
+    watcher.must(addWatch("/a", true));
+    writer.must(Client.times(sets, _ -> set("/a/b", "old")));
+    rig.runFor(ofSeconds(285));
+    watcher.cut();
+    writer.must(delete("/a/b"));
+    return eventsAtAReconnect();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only a reply confirms an event", withExceptions = AssertionError.class)
+  void aListenerThatGetsAnEventNowAndThenIsToldAgainOnlyThoseOfTheLastMinutes() {
+    watcher.must(addWatch("/a", true));
+    setOnceAMinute();
+
+    assertThat(eventsAtAReconnect()).hasSizeLessThanOrEqualTo(4);
+  }
+
+  private void setOnceAMinute() {
     for (int minute = 0; minute < 7; minute++) {
       writer.must(set("/a/b", "v"));
       rig.runFor(ofSeconds(60));
     }
-
-    assertThat(eventsAtAReconnect()).hasSize(1007);
-    assertThat(eventsAtAReconnect()).isEmpty();
   }
 
   /** The zxid of that answer would hide the event of a watch that is still to be listed. */

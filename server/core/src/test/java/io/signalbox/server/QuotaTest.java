@@ -354,7 +354,8 @@ class QuotaTest {
     setQuota(ROOMY);
 
     assertThat(usage()).isEqualTo("count=8041,bytes=8000");
-    assertThat(rig.now().minus(start)).isBetween(Duration.ofSeconds(7), Duration.ofMinutes(1));
+    // It is walked twice, and each walk must outlast a version.
+    assertThat(rig.now().minus(start)).isBetween(Duration.ofSeconds(2 * 7), Duration.ofMinutes(1));
   }
 
   @Test

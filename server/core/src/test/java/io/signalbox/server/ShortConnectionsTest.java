@@ -183,7 +183,7 @@ class ShortConnectionsTest extends MovingWatcher {
       writer.must(set(path, "v"));
       watcher.cut();
       assertThat(watcher.connect(2)).isTrue();
-      watcher.send(watcher.setPersistentWatches(List.of("/a"), NONE));
+      watcher.must(watcher.setPersistentWatches(List.of("/a"), NONE));
       rig.runFor(connectionTime);
       assertThat(watcher.isConnected()).isTrue();
     }
