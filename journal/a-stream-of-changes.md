@@ -30,7 +30,7 @@ We first overlooked that 8 MiB of data fit a transaction only once. To refuse su
 |---|---|
 | 15 s of changes, as for a backup. | A reboot would leave a gap even in an idle cluster. |
 | A fixed number of bytes. | No number suits both a heap of 512 MB and the main job. |
-| **A quarter of the free room, as the archiver last saw it.** | Chosen. The store's contract knows no capacity, so the command asks the nodes, and leaves the number in its cursor. A full store drops the backlog at once. |
+| **A quarter of the free room, as the archiver last saw it.** | Chosen. The store's contract knows no capacity, so the command asks the nodes, and leaves the number in its cursor. A full store drops the backlog at once. Since 0.5 the servers [refuse writes instead](bug-a-dead-archiver-lost-history.md). |
 
 Servers look at each tick, so the backlog overshoots by about a tenth of a second of writes. The cursor outlives a dropped stream, and so the servers' gauge of the lag keeps rising.
 

@@ -73,14 +73,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The store of {{ $labels.cluster }} is full, and refuses to grow."
-          description: "Delete nodes, or give the store more memory, disk or machines."
+          description: "Delete nodes, or give the store more memory, disk or machines. If 'signalbox status' names the archive's backlog, start the archiver."
 
       - alert: SignalboxArchiveBehind
         expr: max by (cluster) (signalbox_archive_lag_seconds) > 10
         labels: {severity: warning}
         annotations:
           summary: "The archive of {{ $labels.cluster }} is {{ $value | humanizeDuration }} behind."
-          description: "Start 'signalbox archive' again before the store drops its backlog, or end archiving with 'signalbox archive --off'."
+          description: "Start 'signalbox archive' again before its backlog is full and writes are refused, or end archiving with 'signalbox archive --off'."
 
       - alert: SignalboxStandbyBehind
         expr: max by (cluster) (signalbox_standby_lag_seconds) > 10

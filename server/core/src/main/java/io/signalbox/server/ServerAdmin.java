@@ -10,6 +10,7 @@ import io.signalbox.server.inspect.RoomKeeper;
 import io.signalbox.server.inspect.RosterKeeper;
 import io.signalbox.server.inspect.ServerReport;
 import io.signalbox.server.limits.StoreAlarm;
+import io.signalbox.server.quota.ArchiveBacklog;
 import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.report.LoadQuery;
@@ -145,6 +146,10 @@ public final class ServerAdmin implements PeerPort.Reporter {
   /** Calls back once every loop has had a turn, and without any cost that grows with clients. */
   public void ping(Runnable done) {
     pingFrom(0, done);
+  }
+
+  public ArchiveBacklog archiveBacklog() {
+    return alarm.archiveBacklog();
   }
 
   public boolean isStoreFull() {

@@ -120,10 +120,10 @@ class ArchiveTest {
   }
 
   @Test
-  void aDeadArchiversBacklogIsDroppedAndTheGapIsRecorded() throws IOException {
-    archiving.maxBacklogBytes = 50_000;
+  void aBacklogThatThePreviousVersionDroppedIsRecordedAsAGap() throws IOException {
     When before = archiving.start().awaitBase().catchUp();
     client.must(times(100, i -> create("/n" + i, new byte[1000], PERSISTENT)));
+    archiving.dropBacklog();
     rig.runFor(Duration.ofSeconds(30));
     When inside = When.time(archiving.clock.instant());
     client.must(set("/n0", "unrecorded"));
@@ -171,19 +171,6 @@ class ArchiveTest {
 
     assertThat(new Copy(rig).finish().zxid).isCompleted();
     assertThat(base).isCompleted();
-  }
-
-  @Test
-  void aFullStoreDropsItSooner() throws IOException {
-    archiving.start().awaitBase();
-    client.must(create("/a", new byte[200_000], PERSISTENT));
-    rig.runFor(Duration.ofSeconds(5));
-    assertThat(rig.keys(key -> key.startsWith("S") && !key.startsWith("Stimeout")))
-        .hasSizeGreaterThan(1);
-
-    rig.store.setFull(true);
-    rig.runFor(Duration.ofMillis(500));
-    assertThat(rig.keys(key -> key.startsWith("S") && !key.startsWith("Stimeout"))).hasSize(1);
   }
 
   @Test

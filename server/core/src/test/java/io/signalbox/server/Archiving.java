@@ -6,6 +6,7 @@ import io.signalbox.server.archive.Archive;
 import io.signalbox.server.archive.Archiver;
 import io.signalbox.server.archive.Base;
 import io.signalbox.server.archive.Folder;
+import io.signalbox.server.archive.StreamState;
 import io.signalbox.server.archive.When;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.transfer.BackupNote;
@@ -81,6 +82,14 @@ final class Archiving implements Archiver.Host, Folder {
       assertThat(step()).isTrue();
     }
     return now;
+  }
+
+  /** As a server of release 0.4 does when the backlog has no room. */
+  void dropBacklog() {
+    store.transact(
+        StreamState::in,
+        (state, into) ->
+            store.tables().stream().drop(state.cursor().orElseThrow(), state.readers(), into));
   }
 
   Archive archive() {

@@ -182,13 +182,16 @@ class StandbyTest {
   }
 
   @Test
-  void aDeadArchiverIsDroppedWithoutTheStandby() throws IOException {
+  void anArchiverThatThePreviousVersionDropsGoesWithoutTheStandby() throws IOException {
     regions.start().catchUp();
     Archiving archiving = new Archiving(regions.primary);
-    archiving.maxBacklogBytes = 500_000;
+
     archiving.start().awaitBase();
     for (int i = 0; i < 10; i++) {
       client.must(create("/" + i, new byte[100_000], PERSISTENT));
+      if (i == 5) {
+        archiving.dropBacklog();
+      }
       regions.catchUp();
     }
     assertThat(backlog()).isEmpty();

@@ -39,6 +39,11 @@ public record ServerRole(
           "The server reaches the store, but a small read has waited for over 2 s, or its commits"
               + " for 5 s. It is overloaded, or a part of the store is out");
     }
+    if (server.archiveBacklog().isFull()) {
+      return new Readiness(
+          true,
+          "The server is serving, but the archive's backlog is full, and it takes no more data");
+    }
     return new Readiness(
         true,
         server.isStoreFull()

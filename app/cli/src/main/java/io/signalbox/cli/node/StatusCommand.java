@@ -10,6 +10,8 @@ import io.signalbox.foundationdb.FoundationDbException;
 import io.signalbox.server.inspect.Inspector;
 import io.signalbox.server.inspect.Overview;
 import io.signalbox.server.limits.Growers;
+import io.signalbox.server.quota.ArchiveBacklog;
+import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.transfer.TransferFailure;
 import io.signalbox.store.StoreOperator;
@@ -35,6 +37,7 @@ public final class StatusCommand implements Callable<Integer> {
     if (cluster.configuration().usesFoundationDb()) {
       try {
         showStandby();
+        showBacklog(false);
       } catch (FoundationDbException | TransferFailure _) {
         // What follows sends the operator to fdbcli, which tells why.
       }
@@ -50,6 +53,9 @@ public final class StatusCommand implements Callable<Integer> {
           nameGrowers();
         }
         Overview servers = Questions.lend(cluster.configuration(), StatusCommand::showServers);
+        if (servers.tree().isPresent()) {
+          showBacklog(status.view().orElseThrow().isFull());
+        }
         boolean allServe = servers.tree().isPresent() && servers.serving() == servers.expected();
         if (servers.tree().isPresent() && servers.serving() == 0) {
           showStandby();
@@ -95,6 +101,22 @@ public final class StatusCommand implements Callable<Integer> {
                         "This standby CANNOT BE PROMOTED while others use its FoundationDB, with keys such as %.100s.%n",
                         it));
       }
+    }
+  }
+
+  private void showBacklog(boolean isStoreFull) {
+    try (Target target = new Target(cluster.configuration())) {
+      ChangeStream.Readers readers =
+          target.blocking().look(view -> view.tables().stream().readers(view));
+      ArchiveBacklog backlog = ArchiveBacklog.of(readers);
+      backlog.refusal().ifPresent(System.out::println);
+      if (isStoreFull && backlog == ArchiveBacklog.WITHIN_LIMIT) {
+        System.out.printf(
+            "%,d MB of the store are changes that wait for 'signalbox archive'.%n",
+            readers.backlogBytes(ChangeStream.Role.ARCHIVER) / 1_000_000);
+      }
+    } catch (TransferFailure _) {
+      // The store has stopped answering since it was asked, which the next run will say.
     }
   }
 

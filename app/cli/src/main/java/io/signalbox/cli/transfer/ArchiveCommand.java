@@ -28,7 +28,8 @@ import picocli.CommandLine.Spec;
     name = "archive",
     description = {
       "Writes every change to a directory, until it is stopped. 'history' and 'restore' read that.",
-      "Started again, it goes on without a gap, since the store keeps a backlog for it."
+      "Started again, it goes on without a gap, since the store keeps a backlog for it.",
+      "A full backlog makes the servers refuse writes, so give --off when you stop for good."
     })
 public final class ArchiveCommand implements Runnable {
 
@@ -53,7 +54,7 @@ public final class ArchiveCommand implements Runnable {
       paramLabel = "N",
       description =
           "How many megabytes of changes the store keeps while the archiver is away, before it"
-              + " drops them. Default: a quarter of its free room, and at most 4,000.")
+              + " refuses most creates and sets. Default: a quarter of its free room, and at most 4,000.")
   private @Nullable Integer backlogMegabytes;
 
   /**

@@ -2,6 +2,7 @@ package io.signalbox.server.limits;
 
 import io.micrometer.core.instrument.Gauge;
 import io.signalbox.contract.Outcome;
+import io.signalbox.server.quota.ArchiveBacklog;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
@@ -30,7 +31,7 @@ public final class StoreAlarm {
   public StoreAlarm(StoreContext context, long server) {
     this.growers = new Growers(context, server);
     this.context = context;
-    Gauge.builder("signalbox.store.full", () -> isRaised ? 1 : 0)
+    Gauge.builder("signalbox.store.full", () -> isRaised || archiveBacklog().isFull() ? 1 : 0)
         .description("1 while the store refuses whatever would make it grow")
         .register(context.meters());
     context.loop().execute(this::probe);
@@ -44,6 +45,11 @@ public final class StoreAlarm {
   /** Any thread may ask. */
   public boolean wasRaisedLately() {
     return wasRaisedLately;
+  }
+
+  /** Any thread may ask. */
+  public ArchiveBacklog archiveBacklog() {
+    return context.transactionRunner().reserve().backlog();
   }
 
   public boolean hasUnreadableKeys() {

@@ -2,6 +2,7 @@ package io.signalbox.server.maintenance;
 
 import io.micrometer.core.instrument.Gauge;
 import io.signalbox.contract.Outcome;
+import io.signalbox.server.quota.ArchiveBacklog;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.ChangeStream.Cursor;
 import io.signalbox.server.schema.ChangeStream.Role;
@@ -19,17 +20,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Says how far behind the archiver and the standby are, and drops either from the {@link
- * ChangeStream} before it can fill the store. While the stream is off it reads nothing.
+ * Says how far behind the archiver and the standby are, and keeps the {@link ChangeStream} from
+ * filling the store: it drops a standby, which can copy the tree again, and has growth refused for
+ * an archiver. While the stream is off it reads nothing.
  */
 final class StreamMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(StreamMonitor.class);
 
-  /** A reader that is further behind gets no room in a store that is full. */
+  /** A standby that is further behind gets no room in a store that is full. */
   private static final Duration MAX_LAG_WHEN_FULL = Duration.ofSeconds(2);
 
   /** To drop less than this would not help such a store. */
   private static final long NEGLIGIBLE_BYTES = 64 << 10;
+
+  private static final Duration WARNING_PERIOD = Duration.ofSeconds(30);
 
   private record Observation(
       ChangeStream.Readers readers, boolean isStopped, int longestTimeoutMillis) {}
@@ -49,10 +53,12 @@ final class StreamMonitor {
   private volatile OptionalDouble ownLagSeconds = OptionalDouble.empty();
 
   private boolean looking;
+  private long nextWarningNanos;
 
   StreamMonitor(StoreContext context, InstantSource wallClock) {
     this.context = context;
     this.wallClock = wallClock;
+    this.nextWarningNanos = context.loop().nowNanos();
     Gauge.builder("signalbox.archive.lag", () -> archive.lagSeconds)
         .description("How far the archive is behind, or 0 if there is none")
         .baseUnit("seconds")
@@ -82,6 +88,7 @@ final class StreamMonitor {
     if (context.tail().streamMode() == ChangeStream.Mode.OFF) {
       show(archive, Optional.empty(), 0);
       show(standby, Optional.empty(), 0);
+      note(ArchiveBacklog.NEGLIGIBLE);
     } else if (!looking) {
       looking = true;
       context.readRunner().read(version, () -> true, StreamMonitor::look, this::act);
@@ -100,10 +107,11 @@ final class StreamMonitor {
     ChangeStream.Readers readers = seen.readers;
     for (Role role : Role.values()) {
       Figures figures = role == Role.ARCHIVER ? archive : standby;
-      show(figures, readers.of(role), readers.appendedBytes());
-      if (!seen.isStopped) {
-        readers.of(role).ifPresent(cursor -> limit(cursor, figures, readers));
-      }
+      show(figures, readers.of(role), readers.backlogBytes(role));
+    }
+    note(ArchiveBacklog.of(readers));
+    if (!seen.isStopped) {
+      readers.of(Role.STANDBY).ifPresent(cursor -> limitStandby(cursor, readers));
     }
     int timeoutMillis = (int) context.settings().maxSessionTimeout().toMillis();
     if (readers.of(Role.STANDBY).isPresent() && timeoutMillis > seen.longestTimeoutMillis) {
@@ -113,21 +121,29 @@ final class StreamMonitor {
     }
   }
 
-  private void show(Figures figures, Optional<Cursor> cursor, long appendedBytes) {
+  private void show(Figures figures, Optional<Cursor> cursor, long backlogBytes) {
     figures.lagSeconds = cursor.map(it -> secondsSince(it.millis())).orElse(0.0);
-    figures.backlogBytes =
-        cursor.filter(it -> !it.isDropped()).map(it -> appendedBytes - it.bytes()).orElse(0L);
+    figures.backlogBytes = backlogBytes;
+  }
+
+  private void note(ArchiveBacklog backlog) {
+    context.transactionRunner().reserve().setBacklog(backlog);
+    long nowNanos = context.loop().nowNanos();
+    if (nowNanos - nextWarningNanos >= 0 && backlog.refusal().orElse(null) instanceof String why) {
+      nextWarningNanos = nowNanos + WARNING_PERIOD.toNanos();
+      LOG.warn("{}", why);
+    }
   }
 
   private double secondsSince(long millis) {
     return Math.max(0, wallClock.millis() - millis) / 1e3;
   }
 
-  private void limit(Cursor cursor, Figures figures, ChangeStream.Readers readers) {
-    if (figures.backlogBytes > cursor.maxBacklogBytes()) {
+  private void limitStandby(Cursor cursor, ChangeStream.Readers readers) {
+    if (standby.backlogBytes > cursor.maxBacklogBytes()) {
       drop(cursor, readers);
-    } else if (figures.backlogBytes > NEGLIGIBLE_BYTES
-        && figures.lagSeconds > MAX_LAG_WHEN_FULL.toSeconds()) {
+    } else if (standby.backlogBytes > NEGLIGIBLE_BYTES
+        && standby.lagSeconds > MAX_LAG_WHEN_FULL.toSeconds()) {
       context
           .store()
           .commit(
@@ -150,11 +166,8 @@ final class StreamMonitor {
             outcome -> {
               if (outcome instanceof Outcome.Committed) {
                 LOG.warn(
-                    cursor.role() == Role.ARCHIVER
-                        ? "The archiver is too far behind, and its changes are dropped. The archive will"
-                            + " have a gap from {} until it runs again"
-                        : "The standby is too far behind, and its changes are dropped. It stays as of {}"
-                            + " until it has copied the tree again",
+                    "The standby is too far behind, and its changes are dropped. It stays as of {}"
+                        + " until it has copied the tree again",
                     Instant.ofEpochMilli(cursor.millis()));
               }
             });

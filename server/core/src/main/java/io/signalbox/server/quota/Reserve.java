@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>Past the second mark it admits no ordinary write, and only a few hundred others a second,
- * whose events stay in the store for a while (journal/a-full-store-still-coordinates.md).
+ * whose events stay in the store for a while (journal/a-full-store-still-coordinates.md). A full
+ * {@link ArchiveBacklog} counts as a full store.
  */
 public final class Reserve {
   /** Of a node's path, data and ACL. */
@@ -57,6 +58,7 @@ public final class Reserve {
   private final Growth growth = new Growth();
   private final Map<Purse, Long> spent = new EnumMap<>(Purse.class);
   private volatile boolean isInUse;
+  private volatile ArchiveBacklog backlog = ArchiveBacklog.NEGLIGIBLE;
 
   /** Empty if they are not known. Any subtree may then be one. */
   private volatile List<String> growers = List.of();
@@ -77,9 +79,19 @@ public final class Reserve {
     isInUse = isFull;
     lastResorts = 0;
     if (!isFull) {
-      spent.clear();
       growers = List.of();
     }
+    if (!isFull && !backlog.isFull()) {
+      spent.clear();
+    }
+  }
+
+  public ArchiveBacklog backlog() {
+    return backlog;
+  }
+
+  public void setBacklog(ArchiveBacklog seen) {
+    backlog = seen;
   }
 
   public void setGrowers(List<String> paths) {
@@ -106,7 +118,7 @@ public final class Reserve {
   }
 
   private synchronized boolean hasLastResorts(int count) {
-    return lastResorts + count <= MAX_LAST_RESORTS;
+    return backlog == ArchiveBacklog.NEGLIGIBLE && lastResorts + count <= MAX_LAST_RESORTS;
   }
 
   private synchronized void spend(Purse purse, long bytes) {
@@ -161,6 +173,7 @@ public final class Reserve {
       bytes += purse == Purse.ACLS ? 0 : path.length() + Math.max(0, after.content().length());
       boolean admits =
           bytes <= MAX_SMALL_BYTES
+              && backlog != ArchiveBacklog.PAST_TWICE_THE_LIMIT
               && (!isLastResort || hasLastResorts(admitted + 1))
               && (purse == null
                   ? takeEphemeral(path, after.identity().owner())
@@ -194,6 +207,10 @@ public final class Reserve {
     }
 
     private boolean isOpenTo(Purse purse, String path) {
+      if (backlog.isFull() && (purse == Purse.ORDINARY || !isInUse)) {
+        // A set takes room in the backlog though the tree does not grow.
+        return purse != Purse.ORDINARY;
+      }
       return switch (purse) {
         case ACLS, QUOTAS -> true;
         case CONTAINERS -> !isInGrower(path) || growers.contains(Paths.ROOT);

@@ -91,8 +91,9 @@ public final class ChangeStream {
    * @param millis the time of that
    * @param bytes of all that was ever appended, those through there. Until the reader has caught
    *     up, it may be off by some seconds of writes.
-   * @param maxBacklogBytes servers drop the reader once the stream holds more for it
-   * @param isDropped whether they have, so that nothing is kept for it
+   * @param maxBacklogBytes once the stream holds more for it, servers drop a standby, and refuse
+   *     growth for an archiver
+   * @param isDropped whether nothing is kept for it. Release 0.4 dropped archivers too.
    */
   public record Cursor(
       Role role,
@@ -140,6 +141,11 @@ public final class ChangeStream {
 
     public Optional<Cursor> of(Role role) {
       return cursors.stream().filter(it -> it.role == role).findAny();
+    }
+
+    /** How much the store keeps for that reader. */
+    public long backlogBytes(Role role) {
+      return of(role).filter(it -> !it.isDropped).map(it -> appendedBytes - it.bytes).orElse(0L);
     }
 
     private Optional<Cursor> besides(Role role) {
