@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that knows its session to be over never finds that session's ephemerals. */
 class ToldExpiredTest extends WithOperator {
@@ -125,10 +124,8 @@ class ToldExpiredTest extends WithOperator {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Curator's timeout runs from the loss, and that of its nodes from the load",
-      withExceptions = AssertionError.class)
   void evenIfItsClientHasGivenTheSessionUpMeanwhile() {
+    owner.must(create(AbandonedPlacesTest.PLACE, EPHEMERAL | SEQUENTIAL));
     Copy copy = new Copy(rig).finish();
     Rig restored = new Rig(2, 1);
     assertThat(copy.load(restored)).isCompleted();

@@ -25,13 +25,16 @@ final class Registrar {
 
   private final StoreContext context;
   private final InstantSource wallClock;
-  private OptionalLong lastLookMillis = OptionalLong.empty();
+  private long lastLookMillis;
   private OptionalLong dateMillis = OptionalLong.empty();
   private long datedVersion;
+  private long turns;
 
   Registrar(StoreContext context, InstantSource wallClock) {
     this.context = context;
     this.wallClock = wallClock;
+    // As if it had looked at its usual pace, so that its second date does not replace its first.
+    this.lastLookMillis = wallClock.millis() - 1000;
   }
 
   /** It may miss. */
@@ -54,16 +57,17 @@ final class Registrar {
   /** An outage may have held this look up, so it vouches only for the time of the one before. */
   void act(Finding finding, boolean admitsClients) {
     if (!finding.hasLoss && admitsClients) {
-      dateMillis = lastLookMillis;
+      dateMillis = OptionalLong.of(lastLookMillis);
       datedVersion = finding.version;
       if (!finding.entry.changeNothing()) {
         context.store().commit(finding.entry.toTransaction(finding.version, 1), _ -> {});
       }
     }
-    lastLookMillis = OptionalLong.of(wallClock.millis());
+    lastLookMillis = wallClock.millis();
   }
 
   void writeDate(TransactionBuilder tick) {
-    dateMillis.ifPresent(it -> context.tables().storeTime().writeDate(datedVersion, it, tick));
+    dateMillis.ifPresent(
+        it -> context.tables().storeTime().writeDate(datedVersion, it, turns++, tick));
   }
 }

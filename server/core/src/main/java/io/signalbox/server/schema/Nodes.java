@@ -119,6 +119,14 @@ public final class Nodes {
     return new RangeRead<>(chunks(path), Chunks.count(content.length()), Chunks::join);
   }
 
+  /** The session that owns a node, or zero. It reads none of its data. */
+  public RangeRead<Long> owner(String path) {
+    return new RangeRead<>(
+        Keyspace.through(Keyspace.node(path, IDENTITY), IDENTITY),
+        1,
+        rows -> rows.isEmpty() ? 0 : decodeIdentity(rows.getFirst()).owner());
+  }
+
   public RangeRead<List<String>> childNames(String path) {
     return childNames(path, "", RangeRead.ALL, builtInChildren(path));
   }

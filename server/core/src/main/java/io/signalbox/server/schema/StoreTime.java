@@ -4,6 +4,7 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Range;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -20,6 +21,9 @@ public final class StoreTime {
   /** A server that outlives a loss may replace one with a date of the lost history. */
   private static final int DATES_KEPT = 16;
 
+  /** How far apart the dates of each ring are. The coarse ones date an idle session's heartbeat. */
+  private static final List<Long> RINGS_MILLIS = List.of(1000L, 16_000L, 256_000L);
+
   private final Versionstamps versionstamps;
 
   StoreTime(Versionstamps versionstamps) {
@@ -32,23 +36,26 @@ public final class StoreTime {
   /** The set that has this zxid had happened by that store time. */
   public record LastSet(long mzxid, long millis) {}
 
-  /** The latest date that was written of a version no later than this. */
-  public RangeRead<OptionalLong> dateAt(long version) {
-    return new RangeRead<>(
-        Range.startingWith(Keyspace.storeTime(Keyspace.DATE)),
-        RangeRead.ALL,
-        rows ->
-            rows.stream()
-                .map(row -> ByteBuffer.wrap(row.value()))
-                .filter(it -> it.getLong(0) <= version)
-                .mapToLong(it -> it.getLong(Long.BYTES))
-                .max());
+  /** The latest date that was written of a version no later than this. It may miss. */
+  public static OptionalLong dateAt(long version, ReadView view) {
+    Range dates = Range.startingWith(Keyspace.storeTime(Keyspace.DATE));
+    return view.get(new RangeRead<>(dates, RangeRead.ALL, rows -> rows)).stream()
+        .map(row -> ByteBuffer.wrap(row.value()))
+        .filter(it -> it.getLong(0) <= version)
+        .mapToLong(it -> it.getLong(Long.BYTES))
+        .max();
   }
 
   /** The history through the version, which has no unsettled loss, reaches a wall clock's time. */
   public void writeDate(long version, long millis, TransactionBuilder into) {
-    Key key =
-        Keyspace.storeTime(Keyspace.DATE).append((byte) Math.floorMod(millis / 1000, DATES_KEPT));
+    writeDate(version, millis, 0, into);
+  }
+
+  /** The same, in the ring whose turn it is. */
+  public void writeDate(long version, long millis, long turn, TransactionBuilder into) {
+    int ring = Math.floorMod(turn, RINGS_MILLIS.size());
+    int slot = ring * DATES_KEPT + Math.floorMod(millis / RINGS_MILLIS.get(ring), DATES_KEPT);
+    Key key = Keyspace.storeTime(Keyspace.DATE).append((byte) slot);
     into.add(
         new Mutation.Set(
             key, ByteBuffer.allocate(2 * Long.BYTES).putLong(version).putLong(millis).array()));

@@ -57,6 +57,7 @@ public final class Admission {
   private final Heartbeats heartbeats;
   private final FeedReader feedReader;
   private final Router router;
+  private final AbandonedPlaces places;
   private final Enforcer enforcer;
   private final RandomGenerator random;
 
@@ -77,6 +78,7 @@ public final class Admission {
     this.pauseDetector = new PauseDetector(context, server);
     this.hangUpRule = new HangUpRule(context, registry, pauseDetector);
     this.heartbeats = new Heartbeats(context, pauseDetector, hangUpRule, random);
+    this.places = new AbandonedPlaces(context, pauseDetector);
     this.random = random;
     this.enforcer = new Enforcer(context, seats, random);
   }
@@ -91,6 +93,7 @@ public final class Admission {
 
   public void onClusterView(ClusterView clusterView) {
     enforcer.reportUse();
+    places.onTick();
     pauseDetector.onTick(clusterView.tick());
   }
 
@@ -286,7 +289,16 @@ public final class Admission {
           private void serve(SessionAttach.Grant grant, long version) {
             connection.liveness().admit(id, timeoutMillis, grant);
             Session session =
-                new Session(context, router, feedReader, connection, handshake, grant.isSuspect());
+                new Session(
+                    context,
+                    router,
+                    feedReader,
+                    connection,
+                    handshake,
+                    grant.isSuspect(),
+                    grant.firstEpoch() == 0
+                        ? null
+                        : places.new Newcomer(connection, grant.firstEpoch()));
             if (!early.wasSent()) {
               connection.profile().audit().admitted(id, isNew);
             }

@@ -90,6 +90,11 @@ final class Deadlines {
     return trust(timeoutMillis) - Math.min(ping(timeoutMillis) / 2, TIME_TO_MOVE);
   }
 
+  /** A client that was last heard from so long ago may have given its session up. */
+  static long patience(int timeoutMillis) {
+    return timeout(timeoutMillis) - uncounted(timeoutMillis);
+  }
+
   static long trust(int timeoutMillis) {
     return lifetime(timeoutMillis) - lease(timeoutMillis);
   }

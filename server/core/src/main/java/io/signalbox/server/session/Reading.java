@@ -71,14 +71,18 @@ final class Reading extends Step implements ReadStep {
       // Either version is fresh enough, since both came after the calls did.
       start(Math.max(version, session.cursor()), false);
     } else {
-      if (session.connection.callCount() > 1) {
-        session.noteRead(replies);
-      }
-      if (session.connection.mayBeGo() && !leftUnset(replies).isEmpty()) {
-        session.context.tail().whenReached(version, () -> dropUnsetAndEnd(version, replies));
-      } else {
-        session.endRead(this, version, replies);
-      }
+      end(version, session.beforeAbandonedPlaces(calls, replies));
+    }
+  }
+
+  private void end(long version, List<Reply> replies) {
+    if (session.connection.callCount() > 1 && !replies.isEmpty()) {
+      session.noteRead(replies);
+    }
+    if (session.connection.mayBeGo() && !leftUnset(replies).isEmpty()) {
+      session.context.tail().whenReached(version, () -> dropUnsetAndEnd(version, replies));
+    } else {
+      session.endRead(this, version, replies);
     }
   }
 

@@ -12,7 +12,7 @@ final class RecentTicks {
   private static final Duration MEMORY = Duration.ofSeconds(30);
 
   /** Longer than any timeout, and too short for a sum to overflow. */
-  private static final Duration UNKNOWN_AGE = Duration.ofDays(365);
+  static final Duration UNKNOWN_AGE = Duration.ofDays(365);
 
   private record Seen(Tick tick, long tookNanos) {}
 

@@ -72,6 +72,13 @@ final class Session extends StepQueue {
   /** Null unless its client has been silent during a long batch. */
   private @Nullable Ownership ownership;
 
+  /** Null once its client can have no node of an earlier session. */
+  private AbandonedPlaces.@Nullable Newcomer newcomer;
+
+  /** Null unless it has had a call during one that still lasts. */
+  private @Nullable Embargo embargo;
+
+  private final boolean isNew;
   private final Watcher watcher;
   private final Batching batching;
   private final Lease lease;
@@ -85,8 +92,11 @@ final class Session extends StepQueue {
       FeedReader feedReader,
       Connection connection,
       Handshake handshake,
-      boolean isSuspect) {
+      boolean isSuspect,
+      AbandonedPlaces.@Nullable Newcomer newcomer) {
     super(context, connection);
+    this.newcomer = newcomer;
+    this.isNew = handshake.sessionId() == 0;
     this.router = router;
     this.lease = connection.liveness();
     this.id = lease.session();
@@ -176,6 +186,7 @@ final class Session extends StepQueue {
         && connection.isReady()
         && writeGate == null
         && !holdsEphemeralsBack()
+        && (newcomer == null || !(ahead.calls.getFirst().request() instanceof Request.GetChildren))
         && connection.isSecondWithinLimits(connection.lastCall())) {
       overlap(ahead, List.of(connection.lastCall()));
     }
@@ -185,15 +196,19 @@ final class Session extends StepQueue {
     Request request = call.request();
     if (!(request instanceof Request.Read || request instanceof Request.Write)) {
       serveOther(call);
-    } else if (holdsEphemeralsBack() && Ownership.createsEphemeral(request)) {
-      awaitEmbargo();
+    } else if (mustWait(request)) {
+      lookAgainSoon();
     } else if (writeGate == null || request instanceof Request.Read) {
       List<Call> calls =
           connection.withinLimits(
               connection.callCount() == 1
+                      || (embargo != null && Ownership.createsEphemeral(request))
                   ? List.of(call)
                   : beforeHeldBack(batching.next(connection.calls(), connection)));
       if (!calls.isEmpty()) {
+        if (embargo != null) {
+          embargo.noteBegun(calls);
+        }
         serve(calls);
       } else if (connection.restraint() instanceof Restraint it
           && it.refusal() instanceof ErrorCode error) {
@@ -204,6 +219,32 @@ final class Session extends StepQueue {
       refuse(call, ErrorCode.CONNECTION_LOSS);
       connection.addEnd();
     }
+  }
+
+  private boolean mustWait(Request request) {
+    if (newcomer != null && newcomer.isSettled()) {
+      newcomer = null;
+    }
+    if (context.tail().hasEmbargo() == (embargo == null)) {
+      embargo = embargo == null ? new Embargo(context, connection, isNew, attachedVersion) : null;
+    }
+    return (newcomer != null && newcomer.isWaiting())
+        || (embargo != null && embargo.holds(request))
+        || (awaitsSignOfLife() && Ownership.createsEphemeral(request));
+  }
+
+  /** The first of the replies to the oldest step's reads that may be sent. The rest are dropped. */
+  List<Reply> beforeAbandonedPlaces(List<Call> calls, List<Reply> replies) {
+    for (int i = 0; newcomer != null && i < replies.size(); i++) {
+      if (!newcomer.maySee(calls.get(i), replies.get(i))) {
+        replies.subList(i, replies.size()).forEach(it -> connection.noteReply(it.body().length));
+        if (i == 0) {
+          newcomer.hold(calls.getFirst());
+        }
+        return replies.subList(0, i);
+      }
+    }
+    return replies;
   }
 
   /** Whether it may be living by its replies alone, and so must come to own nothing. */
@@ -221,7 +262,7 @@ final class Session extends StepQueue {
         : calls;
   }
 
-  private void awaitEmbargo() {
+  private void lookAgainSoon() {
     if (!awaitsEmbargo) {
       awaitsEmbargo = true;
       context

@@ -66,7 +66,12 @@ final class SessionAttach implements UnitOfWork {
       Arrival arrival) {}
 
   record Grant(
-      byte[] password, long epoch, long previousEpoch, FirstBeat heartbeat, boolean isSuspect) {}
+      byte[] password,
+      long epoch,
+      long previousEpoch,
+      long firstEpoch,
+      FirstBeat heartbeat,
+      boolean isSuspect) {}
 
   /**
    * An attach is a heartbeat.
@@ -217,7 +222,14 @@ final class SessionAttach implements UnitOfWork {
           new SessionState(true, epoch, claim.timeoutMillis, claim.feed, passwords)
               .begunAt(firstEpoch);
       FirstBeat first = beat(state, epoch, isSuspect, txn);
-      grant = new Grant(password(secret, epoch), epoch, state.epoch(), first, isSuspect);
+      grant =
+          new Grant(
+              password(secret, epoch),
+              epoch,
+              state.epoch(),
+              claim.isNew ? epoch : firstEpoch,
+              first,
+              isSuspect);
       pauseDetector.guard(txn.builder());
       tables.importLock().dependOn(txn.builder());
       tables.sessions().dependOnEntry(claim.session, txn.builder());

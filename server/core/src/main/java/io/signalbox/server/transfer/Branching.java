@@ -9,6 +9,7 @@ import io.signalbox.server.schema.Losses;
 import io.signalbox.server.schema.Margin;
 import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.StoreTime;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.TransactionBuilder;
 import java.time.Duration;
@@ -50,8 +51,7 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
         view.get(view.tables().expiry().membership()).ticks().stream()
             .filter(tick -> tick.versionstamp() <= keptZxid)
             .flatMapToLong(tick -> tick.wallMillis().stream());
-    return LongStream.concat(ticks, view.get(view.tables().storeTime().dateAt(keptZxid)).stream())
-        .max();
+    return LongStream.concat(ticks, StoreTime.dateAt(keptZxid, view).stream()).max();
   }
 
   static Branching afterLoss(

@@ -55,6 +55,10 @@ public record StoreContext(
         meters);
   }
 
+  public InstantSource wallClock() {
+    return transactionRunner.wallClock;
+  }
+
   /**
    * The same, with runners of its own whose calls are hedged. A session must be able to come back
    * whenever sessions age: while many calls fail, and while other reads are stuck on a part of the
