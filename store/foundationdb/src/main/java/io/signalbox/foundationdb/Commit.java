@@ -66,8 +66,10 @@ final class Commit {
 
   private void send(long readVersion) {
     com.apple.foundationdb.Transaction sent = context.beginAt(readVersion);
-    // A place too late in a batch has no zxid, and no client can see how large batches may get.
-    sent.options().getOptionConsumer().setOption(FIRST_IN_BATCH, null);
+    if (!context.status().areBatchesBounded(context.mapping().versionOf(readVersion))) {
+      // That makes the cluster far slower, but a place too late in a batch could not be taken back.
+      sent.options().getOptionConsumer().setOption(FIRST_IN_BATCH, null);
+    }
     // It was checked with the reads that this rests on, or else with its fresh version.
     sent.addReadConflictKey(prefix.header());
     for (Key key : transaction.readKeys()) {

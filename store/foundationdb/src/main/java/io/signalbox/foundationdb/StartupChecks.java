@@ -46,10 +46,11 @@ final class StartupChecks {
     JsonObject cluster =
         parse(patiently(transaction -> transaction.get(STATUS).join())).getAsJsonObject("cluster");
     if (cluster != null && cluster.has("processes")) {
-      monitor.room().note(cluster);
+      BatchKnobs.check(cluster.getAsJsonObject("processes"));
+      monitor.note(version, cluster);
     } else {
       // A cluster in trouble may have no status, and that is when servers are restarted.
-      LOG.warn("FoundationDB gave no status, so its free space is not known yet");
+      LOG.warn("FoundationDB gave no status, so its knobs and its free space are not known yet");
     }
     return mapping;
   }

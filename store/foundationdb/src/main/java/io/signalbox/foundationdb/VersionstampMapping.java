@@ -35,8 +35,8 @@ record VersionstampMapping(long base, long origin) implements VersionstampFormat
   private static final int PLACE_BITS = 8;
   private static final int LOW_BITS = PLACE_BITS + SLOT_BITS;
 
-  /** Commits are now the first in their batches. Those of releases before 0.5 may come later. */
-  private static final int MAX_BATCH = 1 << PLACE_BITS;
+  /** The most transactions that a commit proxy may put in one batch. */
+  static final int MAX_BATCH = 1 << PLACE_BITS;
 
   /** A mapping in which every commit after the version has a number above the given one. */
   static VersionstampMapping startingAbove(long number, long version) {

@@ -13,9 +13,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StatusMonitorTest {
   private static final long MEGABYTE = 1_000_000;
+  private static final long VERSION = 1_000_000_000;
+  private static final long RECOVERY = 100_000_000;
+  private static final String PROXY = "roles: [{role: 'commit_proxy'}], address: 'a:1'";
   private static final Transaction GROWTH =
       Transaction.blind(List.of(new Mutation.Set(new Key(new byte[1]), new byte[50_000])));
 
@@ -33,7 +37,7 @@ class StatusMonitorTest {
   })
   void itIsFullWhileAReserveIsLeft(
       long total, long left, long queued, long logLeft, Aborted growth, Aborted deferrable) {
-    monitor.room().note(withMegabytes(total, left, queued, logLeft));
+    monitor.note(VERSION, withMegabytes(total, left, queued, logLeft));
 
     assertThat(refusalOf(GROWTH.asEssential())).isNull();
     assertThat(refusalOf(GROWTH.asDeferrable())).isEqualTo(deferrable);
@@ -43,22 +47,46 @@ class StatusMonitorTest {
   @Test
   void whatHasBeenSentCountsUntilAStatusMustShowIt() {
     JsonObject nearlyFull = withMegabytes(1000, 100, 49, 5000);
-    monitor.room().note(nearlyFull);
+    monitor.note(VERSION, nearlyFull);
 
     assertThat(IntStream.range(0, 100).filter(_ -> refusalOf(GROWTH) == null)).hasSize(20);
-    monitor.room().note(nearlyFull);
+    monitor.note(VERSION, nearlyFull);
     assertThat(refusalOf(GROWTH)).isEqualTo(Aborted.REFUSED);
-    monitor.room().note(nearlyFull);
+    monitor.note(VERSION, nearlyFull);
     assertThat(refusalOf(GROWTH)).isNull();
   }
 
   @Test
   void aStatusThatDoesNotTellLeavesItFull() {
-    monitor.room().note(withMegabytes(1000, 99, 0, 1000));
-    monitor.room().note(json("{}"));
-    monitor.room().note(json("{data: {}, processes: {}}"));
+    monitor.note(VERSION, withMegabytes(1000, 99, 0, 1000));
+    monitor.note(VERSION, json("{}"));
+    monitor.note(VERSION, json("{data: {}, processes: {}}"));
 
     assertThat(refusalOf(GROWTH)).isEqualTo(Aborted.FULL);
+  }
+
+  @Test
+  void safeKnobsAreTrustedOnlyOnTheirSideOfARecovery() {
+    assertThat(monitor.areBatchesBounded(0)).isFalse();
+
+    monitor.note(VERSION, json("{processes: {p: {%s, command_line: 'x'}}}".formatted(PROXY)));
+
+    assertThat(monitor.areBatchesBounded(VERSION + RECOVERY / 10)).isTrue();
+    assertThat(monitor.areBatchesBounded(VERSION + RECOVERY)).isFalse();
+    assertThat(monitor.areBatchesBounded(VERSION - RECOVERY)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "command_line: 'x'",
+        PROXY,
+        PROXY + ", command_line: 'x --knob_commit_transaction_batch_bytes_max=1000000'"
+      })
+  void proxiesThatAreUnseenOrUnsafeAreNotTrusted(String process) {
+    monitor.note(VERSION, json("{processes: {p: {%s}}}".formatted(process)));
+
+    assertThat(monitor.areBatchesBounded(VERSION)).isFalse();
   }
 
   private Aborted refusalOf(Transaction transaction) {

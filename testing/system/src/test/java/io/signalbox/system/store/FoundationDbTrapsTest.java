@@ -91,16 +91,19 @@ class FoundationDbTrapsTest {
         .hasMessageContaining("foundationdb.prefix");
   }
 
-  /** No client can see a knob that is set in the environment, so none may rely on the defaults. */
   @Test
-  void everyCommitIsTheFirstOfItsBatchThoughNoKnobIsSeenToBeRaised() {
+  void withDefaultSizesTheFullestBatchFitsInAZxid() {
     up(SLOW_BATCHES);
     try (var store = new HostedFoundationDb(cluster, "p")) {
-      assertThat(flood(store.connect()).stream().map(CompletableFuture::join))
-          .filteredOn(Outcome.Committed.class::isInstance)
-          .hasSizeGreaterThan(256)
-          .map(outcome -> (((Outcome.Committed) outcome).firstVersionstamp() >> 5) & 0xff)
-          .containsOnly(0L);
+      List<Long> places =
+          flood(store.connect()).stream()
+              .map(
+                  outcome -> (((Outcome.Committed) outcome.join()).firstVersionstamp() >> 5) & 0xff)
+              .toList();
+
+      long fullest = places.stream().max(Long::compare).orElseThrow() + 1;
+      System.out.println("The fullest batch had " + fullest + " transactions");
+      assertThat(fullest).as("the batches were full").isGreaterThan(100);
     }
   }
 
@@ -125,7 +128,7 @@ class FoundationDbTrapsTest {
   }
 
   @Test
-  void knobsThatAllowLargerBatchesDoNoHarm() {
+  void knobsThatAllowLargerBatchesAreRefusedAtTheStartAndDoNoHarmLater() {
     up();
     try (var store = new HostedFoundationDb(cluster, "p")) {
       cluster.kill(NODE);
@@ -133,7 +136,9 @@ class FoundationDbTrapsTest {
           NODE,
           Stream.concat(Stream.of(SLOW_BATCHES), Stream.of(BIG_BATCHES, BIG_FROM_THE_START))
               .toArray(String[]::new));
-      new HostedFoundationDb(cluster, "p").close();
+      assertThatThrownBy(() -> new HostedFoundationDb(cluster, "p"))
+          .isInstanceOf(FoundationDbException.class)
+          .hasMessageContaining("--knob_commit_transaction_batch_count_max=256");
 
       Client client = store.connect();
       freshVersion(client);
