@@ -242,6 +242,20 @@ class EventBudgetTest extends MovingWatcher {
     assertThat(distinctEvents(watcher)).isEqualTo(501);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void aSessionThatKeepsReconnectingIsToldIfItsEventsHadNoRoom(int others) {
+    listen(others, "/a");
+    watcher.must(create("/lock", EPHEMERAL), addWatch("/a", true));
+    watcher.cut();
+    List<String> paths = createLongPaths(writer);
+    flap(ofSeconds(400), () -> churn(writer, rig, 1, paths.subList(random.nextInt(57), 60)));
+    flap(ofSeconds(400), () -> {});
+
+    assertThat(storedBytes(rig)).as("of 1 MB").isLessThan(300_000);
+    assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/a")));
+  }
+
   @Test
   void hiddenChangesAreCountedAndCostTheListenerNothing() {
     List<String> paths = createLongPaths(writer);

@@ -220,9 +220,6 @@ class EventRetentionTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a few events of watches that are set again are saved",
-      withExceptions = AssertionError.class)
   void aBusyWatchThatWasSetAgainGetsItsFirstChange() {
     for (int i = 0; i < 100; i++) {
       watcher.must(get("/a", true), set("/a", "v"));
@@ -230,6 +227,27 @@ class EventRetentionTest extends MovingWatcher {
     watcher.frames.clear();
 
     assertGetsItsFirstChange();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Of a watch that keeps firing, only the last event is saved",
+      withExceptions = AssertionError.class)
+  void evenIfItsClientGoesOnSettingItWithoutReading() {
+    for (int i = 0; i < 100; i++) {
+      watcher.must(get("/a", true), set("/a", "v"));
+    }
+    watcher.must(get("/a", true));
+    watcher.frames.clear();
+    watcher.stopReading();
+    long first = writer.call(set("/a", "v")).zxid();
+    watcher.send(get("/a", true));
+    watcher.send(set("/a", "w"));
+    rig.runFor(ofSeconds(100));
+
+    moveWith(watcher.setWatches(List.of("/a"), NONE, NONE));
+
+    assertThat(watcher.frames.getFirst().zxid()).isEqualTo(first);
   }
 
   @Test
@@ -456,7 +474,7 @@ class EventRetentionTest extends MovingWatcher {
     assertThat(listener.events().size()).as("it may have had none of them").isEqualTo(600);
   }
 
-  /** A replay would double its traffic, and might never catch up. */
+  /** Its 30 MB take little room. */
   @Test
   void aListenerOfAFastStreamIsNotSentOn() {
     listenToAFastStream();
@@ -466,11 +484,13 @@ class EventRetentionTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail(value = "It has confirmed none of 30 MB", withExceptions = AssertionError.class)
   void norDoesItExpireAtAReconnect() {
     listenToAFastStream();
+    watcher.frames.clear();
 
     moveWith(watcher.setPersistentWatches(NONE, List.of("/a")));
+
+    assertThat(watcher.events()).hasSize(7500);
   }
 
   private void listenToAFastStream() {

@@ -80,6 +80,16 @@ abstract class MovingWatcher {
     watcher.must(list, exists("/", false));
   }
 
+  /** Each of the watcher's handshakes is a heartbeat, and it gets nothing else through. */
+  void flap(Duration time, Runnable meanwhile) {
+    for (Duration end = rig.now().plus(time); rig.now().compareTo(end) < 0; ) {
+      rig.runFor(ofSeconds(5));
+      assertThat(watcher.connect(1)).isTrue();
+      watcher.cut();
+      meanwhile.run();
+    }
+  }
+
   void crowd(int size, Op... requests) {
     IntStream.range(0, size).forEach(i -> rig.connect(i % 3).outcomes(requests));
   }

@@ -62,15 +62,17 @@ class ShortConnectionsTest extends MovingWatcher {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 9})
-  void aSessionThatKeepsReconnectingIsToldIfItsPersistentWatchHasLostAnEvent(int others) {
+  void andManyForAsLongAsThereIsRoom(int others) {
     crowd(others, addWatch("/a", true));
-    watcher.must(create("/lock", EPHEMERAL), addWatch("/a", true));
+    watcher.must(addWatch("/a", true));
     watcher.cut();
     Random random = new Random(1);
     writer.must(Client.times(100, _ -> create("/a/" + new BigInteger(8000, random), PERSISTENT)));
     flap(ofSeconds(400), () -> {});
 
-    assertExpiresAt(watcher.setPersistentWatches(NONE, List.of("/a")));
+    moveWith(watcher.setPersistentWatches(NONE, List.of("/a")));
+
+    assertThat(watcher.events()).hasSize(100);
   }
 
   @Test
@@ -259,15 +261,5 @@ class ShortConnectionsTest extends MovingWatcher {
     }
 
     assertThat(rig.keys(key -> key.startsWith("D/lock-"))).hasSizeLessThan(65);
-  }
-
-  /** Each of the watcher's handshakes is a heartbeat, and it gets nothing else through. */
-  private void flap(Duration time, Runnable meanwhile) {
-    for (Duration end = rig.now().plus(time); rig.now().compareTo(end) < 0; ) {
-      rig.runFor(ofSeconds(5));
-      assertThat(watcher.connect(1)).isTrue();
-      watcher.cut();
-      meanwhile.run();
-    }
   }
 }

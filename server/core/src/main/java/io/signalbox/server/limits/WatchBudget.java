@@ -41,7 +41,7 @@ public final class WatchBudget {
   private static final int MAX_SMALL_BYTES = 6 * 1024;
 
   /** Sent events may take a quarter as much of the store as watches may of this server. */
-  private static final int EVENTS_DIVISOR = 4;
+  public static final int EVENTS_DIVISOR = 4;
 
   /** That is divided by this while the store has lately been full. */
   private static final int SHORTAGE_DIVISOR = 8;

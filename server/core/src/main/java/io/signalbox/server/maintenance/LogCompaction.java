@@ -17,9 +17,13 @@ import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.txn.UnitOfWork;
 import io.signalbox.server.watch.LogReader;
 import io.signalbox.server.watch.Pieces;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -32,18 +36,15 @@ import org.jspecify.annotations.Nullable;
  * Trims the log of a session that stays alive without catching up, before the shared feed stops
  * waiting for it. A one-shot watch needs only its first change, which is kept among the {@link
  * UnconfirmedEvents} for as long as the session lives. A persistent watch needs them all, so they
- * are folded. If they are too many, that is noted, and a client that lists the watch with a lower
- * zxid expires.
+ * are folded. If they have no room, the oldest go. That is noted, and a client that has yet to get
+ * those expires.
  */
 final class LogCompaction {
   /** Each may bring the longest path. */
   private static final int PAGE_ROWS = 100;
 
-  /** For all that a session has folded, since no budget may count it. Some 10,000 events fit. */
-  private static final int MAX_FOLDED_BYTES = 64 * 1024;
-
-  /** Before compression. */
-  private static final int MAX_PLAIN_BYTES = 8 * MAX_FOLDED_BYTES;
+  /** Folded events that an earlier compaction or a connection has left, through a zxid. */
+  private record Stretch(long lastZxid, long storedBytes) {}
 
   private final StoreContext context;
   private final Tables tables;
@@ -54,9 +55,13 @@ final class LogCompaction {
   private final Set<Watch> watches = new LinkedHashSet<>();
   private final Map<Watch, Change> firstChanges = new LinkedHashMap<>();
   private final NavigableSet<Change> persistent = new TreeSet<>();
-  private List<LogPack> packs = List.of();
+  private final Deque<LogPack> packs = new ArrayDeque<>();
+  private final Deque<Stretch> older = new ArrayDeque<>();
+
+  /** What is left beside those two. */
+  private long roomBytes;
+
   private long plainBytes;
-  private long lastPersistentZxid;
   private long version;
   private long trimmedZxid;
   private long afterZxid;
@@ -67,7 +72,9 @@ final class LogCompaction {
       Heartbeat heartbeat,
       long throughZxid,
       long version,
+      long roomBytes,
       Runnable finished) {
+    this.roomBytes = roomBytes;
     this.context = context;
     this.tables = context.tables();
     this.session = heartbeat.session();
@@ -120,42 +127,62 @@ final class LogCompaction {
           if (page.size() == PAGE_ROWS) {
             readKept(page.getLast(), anchor);
           } else {
-            LogReader folded = new LogReader(context, session);
-            folded.addFolded(0, trimmedZxid);
-            weigh(folded, anchor);
+            readLogs(anchor);
           }
         });
+  }
+
+  private void readLogs(Watch anchor) {
+    LogReader logs = new LogReader(context, session);
+    logs.addLog(new LogPosition.EndOf(trimmedZxid), throughZxid, trimmedZxid);
+    logs.addShared(
+        watches, it -> watches.contains(it) ? afterZxid : Long.MAX_VALUE, afterZxid, throughZxid);
+    readOn(logs, anchor);
+  }
+
+  private void readOn(LogReader logs, Watch anchor) {
+    if (logs.overtakenThrough() > 0) {
+      finished.run();
+      return;
+    }
+    if (logs.isFinished() || plainBytes > 8 * LogPack.MAX_BYTES) {
+      fold(persistent.stream().takeWhile(logs::hasRead).toList());
+    }
+    if (logs.isFinished()) {
+      LogReader folded = new LogReader(context, session);
+      folded.addFolded(lostZxid, trimmedZxid);
+      weigh(folded, anchor);
+    } else {
+      logs.readOn(version, () -> true, this::note, () -> readOn(logs, anchor));
+    }
   }
 
   private void weigh(LogReader folded, Watch anchor) {
     if (folded.overtakenThrough() > 0) {
       finished.run();
-    } else if (folded.foldedBytes() > MAX_FOLDED_BYTES) {
-      lostZxid = trimmedZxid;
-      readLogs(0, anchor);
     } else if (folded.isFinished()) {
-      readLogs(MAX_FOLDED_BYTES - folded.foldedBytes(), anchor);
+      context.transactionRunner().submit(new Piece(List.copyOf(firstChanges.values()), anchor));
     } else {
-      folded.readOn(version, () -> true, _ -> {}, () -> weigh(folded, anchor));
+      long bytesBefore = folded.foldedBytes();
+      LongSummaryStatistics zxids = new LongSummaryStatistics();
+      folded.readOn(
+          version,
+          () -> true,
+          event -> zxids.accept(event.zxid()),
+          () -> {
+            keep(new Stretch(zxids.getMax(), folded.foldedBytes() - bytesBefore));
+            weigh(folded, anchor);
+          });
     }
   }
 
-  private void readLogs(long roomBytes, Watch anchor) {
-    LogReader logs = new LogReader(context, session);
-    logs.addLog(new LogPosition.EndOf(trimmedZxid), throughZxid, trimmedZxid);
-    logs.addShared(
-        watches, it -> watches.contains(it) ? afterZxid : Long.MAX_VALUE, afterZxid, throughZxid);
-    readOn(logs, roomBytes, anchor);
-  }
-
-  private void readOn(LogReader logs, long roomBytes, Watch anchor) {
-    if (logs.overtakenThrough() > 0) {
-      finished.run();
-    } else if (logs.isFinished()) {
-      fold(roomBytes);
-      context.transactionRunner().submit(new Piece(List.copyOf(firstChanges.values()), anchor));
-    } else {
-      logs.readOn(version, () -> true, this::note, () -> readOn(logs, roomBytes, anchor));
+  private void keep(Stretch stretch) {
+    older.add(stretch);
+    roomBytes -= stretch.storedBytes;
+    while (roomBytes < 0) {
+      Stretch oldest = older.remove();
+      roomBytes += oldest.storedBytes;
+      lostZxid = Math.max(lostZxid, oldest.lastZxid);
     }
   }
 
@@ -167,22 +194,24 @@ final class LogCompaction {
       if (!hasItsAcl(change)) {
         lostZxid = Math.max(lostZxid, change.zxid());
       } else if (watch.isPersistent()) {
-        lastPersistentZxid = Math.max(lastPersistentZxid, change.zxid());
-        if (plainBytes <= MAX_PLAIN_BYTES && persistent.add(change)) {
-          plainBytes += LogPack.plainBytes(change);
-        }
+        plainBytes += persistent.add(change) ? LogPack.plainBytes(change) : 0;
       } else {
         firstChanges.merge(watch, change, (one, other) -> one.compareTo(other) <= 0 ? one : other);
       }
     }
   }
 
-  private void fold(long roomBytes) {
-    packs = LogPack.split(persistent, it -> LogPack.folding(it, context.tail().format()));
-    if (plainBytes > MAX_PLAIN_BYTES
-        || packs.stream().mapToInt(LogPack::storedBytes).sum() > roomBytes) {
-      packs = List.of();
-      lostZxid = Math.max(lostZxid, lastPersistentZxid);
+  private void fold(List<Change> events) {
+    events.forEach(persistent::remove);
+    plainBytes -= events.stream().mapToLong(LogPack::plainBytes).sum();
+    for (LogPack pack : LogPack.split(events, it -> LogPack.folding(it, context.tail().format()))) {
+      packs.add(pack);
+      roomBytes -= pack.storedBytes();
+    }
+    while (roomBytes < 0) {
+      LogPack oldest = packs.remove();
+      roomBytes += oldest.storedBytes();
+      lostZxid = Math.max(lostZxid, oldest.last().zxid());
     }
   }
 
@@ -202,6 +231,7 @@ final class LogCompaction {
   private final class Piece implements UnitOfWork {
     private final List<Change> left;
     private final List<Change> piece;
+    private final List<LogPack> folded = new ArrayList<>();
     private final Watch anchor;
     private boolean isAnchored;
 
@@ -209,6 +239,14 @@ final class LogCompaction {
       this.left = left;
       this.piece = Pieces.first(left);
       this.anchor = anchor;
+      for (int bytes = 0; bytes < LogPack.MAX_BYTES && !packs.isEmpty(); ) {
+        folded.add(packs.remove());
+        bytes += folded.getLast().storedBytes();
+      }
+    }
+
+    private boolean isLast() {
+      return piece.size() == left.size() && packs.isEmpty();
     }
 
     @Override
@@ -219,17 +257,19 @@ final class LogCompaction {
     @Override
     public int weightBytes() {
       return piece.stream().mapToInt(Change::weightBytes).sum()
-          + packs.stream().mapToInt(LogPack::storedBytes).sum();
+          + folded.stream().mapToInt(LogPack::storedBytes).sum();
     }
 
     @Override
     public void prefetch(Wants wants) {
       wants.view().want(tables.watchTables().isSubscribed(session, anchor));
       wants.view().want(tables.watchTables().trimmedThrough(session));
+      wants.view().want(tables.unconfirmed().marks(session));
     }
 
     @Override
     public void apply(TreeTransaction txn) {
+      long marked = txn.view().get(tables.unconfirmed().marks(session)).mustHaveSeen();
       isAnchored =
           txn.view().get(tables.watchTables().isSubscribed(session, anchor))
               && txn.view().get(tables.watchTables().trimmedThrough(session)) < throughZxid;
@@ -237,15 +277,17 @@ final class LogCompaction {
         return;
       }
       tables.watchTables().dependOnSubscription(session, anchor, txn.builder());
-      boolean isLast = piece.size() == left.size();
       piece.forEach(change -> tables.unconfirmed().keep(session, change, txn.builder()));
-      if (isLast) {
+      if (lostZxid > marked) {
+        tables.unconfirmed().noteLost(session, lostZxid, txn.builder());
+      }
+      folded.forEach(pack -> tables.unconfirmed().keepFolded(session, pack, txn.builder()));
+      if (isLast()) {
+        // Only the trim tells a reader that folded events have gone.
         tables.watchTables().trim(session, throughZxid, txn.builder());
         if (lostZxid > 0) {
-          tables.unconfirmed().noteLost(session, lostZxid, txn.builder());
           tables.unconfirmed().dropFolded(session, lostZxid, txn.builder());
         }
-        packs.forEach(pack -> tables.unconfirmed().keepFolded(session, pack, txn.builder()));
       }
     }
 
@@ -257,7 +299,7 @@ final class LogCompaction {
     @Override
     public void done(long committed) {
       version = Math.max(version, committed);
-      if (isAnchored && piece.size() < left.size()) {
+      if (isAnchored && !isLast()) {
         context
             .transactionRunner()
             .submit(new Piece(left.subList(piece.size(), left.size()), anchor));

@@ -2,6 +2,7 @@ package io.signalbox.server.maintenance;
 
 import io.signalbox.server.clock.StoreClock;
 import io.signalbox.server.config.ServerSettings;
+import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
@@ -9,6 +10,7 @@ import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
 
 /**
  * Decides how much of the change feeds and of the persistent watch registry is no longer needed,
@@ -28,6 +30,12 @@ public final class Trimmer {
 
   /** How often a server looks for such sessions in a slice. */
   private static final Duration COMPACTION_PERIOD = Duration.ofSeconds(10);
+
+  /** For a session's folded events, however many lag. Some 10,000 fit. */
+  private static final int MIN_ROOM_BYTES = 64 * 1024;
+
+  /** A slice's sessions that are due for a compaction, and the room of each. */
+  private record Laggards(Iterator<Heartbeat> left, long roomBytes) {}
 
   private final StoreContext context;
   private final StoreClock clock;
@@ -82,20 +90,37 @@ public final class Trimmer {
     isCompactionPaused[slice] = true;
     // It goes further than is due, so that a session that stays behind is seldom worked on.
     long through = clock.versionAged(dueAge.minus(COMPACTION_LEAD));
-    var heartbeats = context.tables().expiry().slice(slice);
     context
         .readRunner()
         .read(
             version,
             () -> true,
-            view -> view.get(heartbeats).stream().filter(it -> it.received() < due).toList(),
-            behind -> compact(slice, behind.iterator(), due, through, version));
+            view -> laggards(slice, due, view),
+            behind -> compact(slice, behind, due, through, version));
   }
 
-  private void compact(int slice, Iterator<Heartbeat> left, long due, long through, long version) {
-    if (left.hasNext()) {
-      Runnable next = () -> compact(slice, left, due, through, version);
-      new LogCompaction(context, left.next(), through, version, next).begin(due);
+  /** No server's budget need count them, so all of them share as much room again as one has. */
+  private Laggards laggards(int slice, long due, ReadView view) {
+    List<Heartbeat> here = behind(slice, due, view);
+    int all = 0;
+    for (int each = 0; each < ExpiryIndex.SLICES && !here.isEmpty(); each++) {
+      all += behind(each, due, view).size();
+    }
+    long bytes = context.settings().limits().memory().watchBytes() / WatchBudget.EVENTS_DIVISOR;
+    return new Laggards(here.iterator(), Math.max(MIN_ROOM_BYTES, bytes / Math.max(1, all)));
+  }
+
+  private static List<Heartbeat> behind(int slice, long due, ReadView view) {
+    return view.get(view.tables().expiry().slice(slice)).stream()
+        .filter(it -> it.received() < due)
+        .toList();
+  }
+
+  private void compact(int slice, Laggards behind, long due, long through, long version) {
+    if (behind.left.hasNext()) {
+      Runnable next = () -> compact(slice, behind, due, through, version);
+      new LogCompaction(context, behind.left.next(), through, version, behind.roomBytes, next)
+          .begin(due);
     } else {
       context.loop().schedule(COMPACTION_PERIOD, () -> isCompactionPaused[slice] = false);
     }

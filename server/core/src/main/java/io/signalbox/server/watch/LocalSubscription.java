@@ -76,6 +76,9 @@ final class LocalSubscription {
   /** Whether a one-shot watch has been set again since that event, on a node that exists. */
   boolean isArmedAgain;
 
+  /** Whether a round has left that event unsaved, though still in the log. */
+  private boolean hasWaited;
+
   /** Whether one of its events has been passed over, and will never be saved. */
   private boolean hasSkippedEvent;
 
@@ -186,6 +189,7 @@ final class LocalSubscription {
         changedZxid = event.zxid();
         changedOrdinal = event.ordinal();
         isArmedAgain = false;
+        hasWaited = false;
       }
     }
   }
@@ -196,18 +200,21 @@ final class LocalSubscription {
 
   /**
    * Gives out, once, a one-shot watch's last event of each type. A client that has set it again has
-   * almost surely had its event. If not, the node will show that its data or children have changed,
-   * though not that it came and went. So a busy herd costs the store little.
+   * almost surely had its event. So that one waits for the next call, and is passed over if another
+   * has followed by then. A busy herd thus costs the store nothing.
+   *
+   * @param hasRoom if not, it is passed over anyway
    */
-  void takeUnsaved(Collection<Change> into) {
+  void takeUnsaved(Collection<Change> into, boolean hasRoom) {
     if (!watch.isPersistent()) {
       hasSkippedEvent = !canSaveAllEvents();
       boolean isData = watch.kind() == Watch.Kind.DATA;
       EventType changed = isData ? EventType.DATA_CHANGED : EventType.CHILDREN_CHANGED;
-      add(isArmedAgain ? 0 : changedZxid, changedOrdinal, changed, into);
+      add(!isArmedAgain || (hasWaited && hasRoom) ? changedZxid : 0, changedOrdinal, changed, into);
       add(createdZxid, createdOrdinal, EventType.CREATED, into);
       add(deletedZxid, deletedOrdinal, EventType.DELETED, into);
-      changedZxid = 0;
+      hasWaited = isArmedAgain && !hasWaited;
+      changedZxid = hasWaited ? changedZxid : 0;
       createdZxid = 0;
       deletedZxid = 0;
     }

@@ -53,7 +53,10 @@ public final class LogReader {
   private final int stepRows;
   private final PageSize pageSize;
   private final Queue<Source> sources = new PriorityQueue<>(Comparator.comparing(Source::after));
+  private long knownTrimmed;
+  private long received = Long.MAX_VALUE;
   private long overtakenThrough;
+  private long lostThrough;
   private long firstFoldedZxid = Long.MAX_VALUE;
   private long foldedBytes;
 
@@ -82,6 +85,7 @@ public final class LogReader {
 
   /** Adds a stretch of the session's log, which is known to be trimmed through the last zxid. */
   public void addLog(LogPosition after, long throughZxid, long trimmedZxid) {
+    knownTrimmed = Math.max(knownTrimmed, trimmedZxid);
     addLog(after, throughZxid, trimmedZxid, stepRows);
   }
 
@@ -100,7 +104,25 @@ public final class LogReader {
 
   private Page unlessTrimmedPast(long zxid, Page page, ReadView view) {
     long trimmed = view.get(tables.watchTables().trimmedThrough(session));
-    return trimmed <= zxid ? page : new Page(List.of(), () -> overtakenThrough = trimmed);
+    if (trimmed <= zxid) {
+      return page;
+    }
+    var marks = view.get(tables.unconfirmed().marks(session));
+    return overtaken(trimmed, Math.max(marks.mustHaveSeen(), marks.shedThrough()));
+  }
+
+  private Page overtaken(long trimmed, long lost) {
+    return new Page(
+        List.of(),
+        () -> {
+          overtakenThrough = Math.max(overtakenThrough, trimmed);
+          lostThrough = Math.max(lostThrough, lost);
+        });
+  }
+
+  /** From now on it checks that the shared feed still has what it reads after this zxid. */
+  void checkSharedAfter(long receivedZxid) {
+    received = receivedZxid;
   }
 
   /** Adds the events of persistent watches that stand in for the trimmed part of the log. */
@@ -183,12 +205,26 @@ public final class LogReader {
       this.through = through;
     }
 
+    private void addChecked(LogPosition after, Pager pager) {
+      add(
+          after,
+          through,
+          (rows, view) -> {
+            Page page = pager.read(rows, view);
+            if (received == Long.MAX_VALUE) {
+              return page;
+            }
+            long had = Math.max(Math.max(knownTrimmed, received), after.zxid());
+            long gone = view.get(tables.feeds().trimmedThrough(ChangeFeeds.SHARED));
+            return gone <= had ? page : unlessTrimmedPast(had, overtaken(gone, gone), view);
+          });
+    }
+
     /** The feed is worth so many more rows. */
     void addFeed(LogPosition after, long rowsLeft) {
       if (rowsLeft > 0) {
-        add(
+        addChecked(
             after,
-            through,
             (rows, view) ->
                 readFeed(after, through, rows, last -> addFeed(last, rowsLeft - rows), view));
       } else {
@@ -205,9 +241,8 @@ public final class LogReader {
     }
 
     private void addHistory(Watch watch, LogPosition after) {
-      add(
+      addChecked(
           after,
-          through,
           (rows, view) -> {
             var history =
                 tables
@@ -226,9 +261,8 @@ public final class LogReader {
 
     /** The stretch of the feed that the histories lack, which is usually none. */
     private void addUnindexed(LogPosition after) {
-      add(
+      addChecked(
           after,
-          through,
           (rows, view) -> {
             long end = Math.min(through, view.get(tables.feeds().unindexedThrough()));
             return after.compareTo(new LogPosition.EndOf(end)) < 0
@@ -274,17 +308,28 @@ public final class LogReader {
   }
 
   /** Every change through here has come. Null once it is finished. */
-  @Nullable LogPosition readThrough() {
+  public @Nullable LogPosition readThrough() {
     return isFinished() ? null : sources.element().after;
   }
 
-  boolean hasRead(LogPosition position) {
+  public boolean hasRead(LogPosition position) {
     return isFinished() || position.compareTo(sources.element().after) <= 0;
   }
 
   /** Zero, unless the log has been trimmed under it, through this zxid. It is then of no use. */
   public long overtakenThrough() {
     return overtakenThrough;
+  }
+
+  /** What overtook it may have left nothing in place of the changes through this zxid. */
+  long lostThrough() {
+    return lostThrough;
+  }
+
+  /** Forgets what was left to read, and that it has been overtaken. */
+  void clear() {
+    sources.clear();
+    overtakenThrough = 0;
   }
 
   /** Of the folded events that have come: the first one's zxid, and what they take of the store. */

@@ -20,9 +20,14 @@ import org.slf4j.LoggerFactory;
  * The steps that give a reconnected client's watches what they have missed: the catch-up, and the
  * pieces of its list. A session has one only until it {@linkplain #isOver is over}, and again if a
  * piece comes later.
+ *
+ * <p>The catch-up of a persistent watch is a <i>replay</i>, and may take any time. It goes at the
+ * pace of the client's link, and leaves new changes in the log until it gets there.
  */
 final class Restoration {
   private static final Logger LOG = LoggerFactory.getLogger(Restoration.class);
+
+  private static final int MAX_WAITING_BYTES = 1 << 20;
 
   private final StoreContext context;
   private final Watcher watcher;
@@ -34,6 +39,16 @@ final class Restoration {
 
   /** How far the log was trimmed when the subscriptions were restored. */
   private long trimmedZxid;
+
+  /** How far it is known to be trimmed by now, and how far it is to be read. */
+  private long compactedZxid;
+
+  private long endZxid;
+
+  /** The zxids of the first and last new change that was left in the log. The last is 0 if none. */
+  private long firstLeft = Long.MAX_VALUE;
+
+  private long lastLeft;
 
   /** The logs were read, and then found to lack nothing after this zxid. Else it is negative. */
   private long wholeSinceZxid = -1;
@@ -70,6 +85,7 @@ final class Restoration {
     this.trimmedZxid = trimmedZxid;
     watches.replayAfter(trimmedZxid);
     if (watches.hasHadPersistent()) {
+      catchUp.checkSharedAfter(client.received());
       catchUp.addFolded(identity.lastZxidSeen(), trimmedZxid);
     }
     catchUp(subscriptions, identity.lastZxidSeen(), version, trimmedZxid);
@@ -89,6 +105,8 @@ final class Restoration {
 
   /** The watches are owed their changes between two zxids. */
   private void catchUp(List<Watch> owed, long afterZxid, long throughZxid, long trimmed) {
+    compactedZxid = Math.max(compactedZxid, trimmed);
+    endZxid = Math.max(endZxid, throughZxid);
     if (!owed.isEmpty()) {
       // The client has had all before its own log begins, or that is folded.
       long afterPersistent = Math.max(afterZxid, trimmed);
@@ -102,30 +120,74 @@ final class Restoration {
           afterZxid,
           throughZxid);
     }
-    watches.holdBackAfter(catchUp.readThrough());
+    watches.holdBackAfter(readThrough());
+  }
+
+  /** Null if every change has come. */
+  private @Nullable LogPosition readThrough() {
+    LogPosition beforeLeft = new LogPosition.EndOf(firstLeft - 1);
+    return lastLeft > 0 && catchUp.hasRead(beforeLeft) ? beforeLeft : catchUp.readThrough();
+  }
+
+  boolean isReplaying() {
+    return (watches.isPaused() || !catchUp.isFinished())
+        && watches.hasHadPersistent()
+        && !watches.hasUnlisted();
+  }
+
+  /** Tells whether a new change need not wait in the heap, since it will read that later. */
+  boolean leavesInLog(Change change) {
+    if (!isReplaying() || (lastLeft == 0 && watches.undeliveredBytes() < MAX_WAITING_BYTES)) {
+      return false;
+    }
+    firstLeft = Math.min(firstLeft, change.zxid());
+    lastLeft = Math.max(lastLeft, change.zxid());
+    watches.holdBackAfter(readThrough());
+    return true;
+  }
+
+  /** Given that the watermark has reached those changes. */
+  private void turnToThoseLeft() {
+    long version = context.tail().watermark();
+    watcher.endStep(
+        version,
+        () -> {
+          long afterZxid = firstLeft - 1;
+          firstLeft = Long.MAX_VALUE;
+          lastLeft = 0;
+          catchUpLate(watches.held().toList(), afterZxid, version, compactedZxid);
+        });
   }
 
   private void replay(Change change) {
-    replayed.increment();
-    watches.add(change);
+    if (change.zxid() <= endZxid) {
+      replayed.increment();
+      watches.add(change);
+    }
   }
 
-  private void notePage() {
-    if (catchUp.overtakenThrough() > 0) {
-      // The log has been compacted meanwhile. The next connection begins with what was kept.
-      watcher.giveUp();
-      return;
+  private void notePage(LogPosition after) {
+    long trimmed = catchUp.overtakenThrough();
+    if (trimmed > 0) {
+      // The log has been compacted meanwhile, so the rest is among what was kept, or is lost.
+      long readZxid = after instanceof LogPosition.EndOf ? after.zxid() : after.zxid() - 1;
+      if (catchUp.lostThrough() > readZxid || watches.hasUnlisted()) {
+        watcher.giveUp();
+        return;
+      }
+      catchUp.clear();
+      catchUpLate(watches.held().toList(), readZxid, endZxid, trimmed);
     }
-    if (catchUp.firstFoldedZxid() <= trimmedZxid) {
-      watches.replayAfter(catchUp.firstFoldedZxid() - 1);
-      watcher.garbage.retention.noteInherited(catchUp.foldedBytes(), trimmedZxid);
+    if (catchUp.firstFoldedZxid() <= compactedZxid && trimmedZxid > 0) {
+      watches.replayAfter(Math.min(trimmedZxid, catchUp.firstFoldedZxid() - 1));
+      watcher.garbage.retention.noteInherited(catchUp.foldedBytes(), compactedZxid);
     }
-    watches.holdBackAfter(catchUp.readThrough());
+    watches.holdBackAfter(readThrough());
     watcher.finishStep();
   }
 
   boolean hasReadLogs() {
-    return catchUp.isFinished();
+    return readThrough() == null;
   }
 
   void noteReadAllSince(long zxid) {
@@ -138,13 +200,24 @@ final class Restoration {
 
   /** Given that no step is under way. */
   boolean isOver() {
-    return listEnd == null && !owesReply && catchUp.isFinished();
+    return listEnd == null && !owesReply && hasReadLogs() && !watches.isPaused();
   }
 
   /** Whether there is more to read, and what was read does not wait for the client's list. */
   boolean isDue() {
-    return catchUp.readThrough() instanceof LogPosition read
-        && !watches.hasUndeliveredThrough(read);
+    return watches.isPaused()
+        || (readThrough() instanceof LogPosition read && !watches.hasUndeliveredThrough(read));
+  }
+
+  private void goOn() {
+    watcher.beginStep(Watcher.Step.RESTORING);
+    if (watches.isPaused()) {
+      watcher.finishStep();
+    } else if (catchUp.readThrough() instanceof LogPosition after) {
+      catchUp.readOn(client.cursor(), client::isOpen, this::replay, () -> notePage(after));
+    } else {
+      context.tail().whenReached(lastLeft, this::turnToThoseLeft);
+    }
   }
 
   void holdUp(Runnable replies) {
@@ -189,8 +262,7 @@ final class Restoration {
   /** Takes a step if one is due, given that none is under way, and tells whether it has. */
   boolean beginStep() {
     if (isDue()) {
-      watcher.beginStep(Watcher.Step.RESTORING);
-      catchUp.readOn(client.cursor(), client::isOpen, this::replay, this::notePage);
+      goOn();
       return true;
     }
     if (watches.awaitsUnknown() && !owesReply && holdsUpNextCall() && beginToExamineAhead()) {
@@ -239,7 +311,7 @@ final class Restoration {
     if (listsFirst && listEnd != null && watches.hasDoubtful() && listEnd.decide(null, false)) {
       return true;
     }
-    boolean isHeldUp = !catchUp.isFinished() || watches.hasUndeliveredThrough(client.cursor());
+    boolean isHeldUp = !hasReadLogs() || watches.hasUndeliveredThrough(client.cursor());
     boolean mayGoOn = listEnd != null && watches.hasDoubtful();
     if (!(isHeldUp || watches.hasPersistentAfterLastReply()) || (mayGoOn && !listsFirst)) {
       return answerPiece(watches.knownZxid());

@@ -31,11 +31,11 @@ final class Retention {
   /** Events that no reply has followed by then are folded, well before a compaction is due. */
   private static final Duration TIME_FOR_A_REPLY = Duration.ofMinutes(2);
 
-  /** Some 300,000 events. To repeat many more would hold up the client's next reconnect. */
-  private static final long MAX_REPEATED_BYTES = 16 << 20;
+  /** A million events. A client queues what it cannot handle yet, so more might fill its heap. */
+  private static final long MAX_REPEATED_WEIGHT = 256 << 20;
 
-  /** A replay shares its link with new events, so behind a faster stream it may never end. */
-  private static final long MAX_BYTES_A_SECOND_TO_SEND_ON = 32 * 1024;
+  /** An event weighs its bytes, but no less than this. */
+  private static final int MIN_EVENT_WEIGHT = 256;
 
   /** Any session may keep so much, however many others do. */
   private static final int SMALL_BYTES = 8192;
@@ -91,8 +91,8 @@ final class Retention {
 
   private long allEventBytes;
 
-  /** About how much of that a reply has followed. */
-  private long followedBytes;
+  /** About the weight of those that no reply has followed. */
+  private long unfollowedWeight;
 
   /** At the last round. */
   private long lastDelivered;
@@ -101,6 +101,7 @@ final class Retention {
   private long lastAnswered;
   private long lastUnconfirmed;
 
+  private long unsentThrough;
   private long savedEvents;
   private long forgottenThrough;
 
@@ -138,6 +139,7 @@ final class Retention {
   void noteSent(Change event) {
     lastEventZxid = Math.max(lastEventZxid, event.zxid());
     allEventBytes += HEADER_BYTES + event.eventBody().length;
+    unfollowedWeight += Math.max(MIN_EVENT_WEIGHT, event.eventBody().length);
   }
 
   long lastEventZxid() {
@@ -173,7 +175,7 @@ final class Retention {
    */
   void beginRound(long delivered, int saved, long unconfirmed, boolean hadShared) {
     boolean hasReplied = client.answeredZxid() > lastAnswered;
-    followedBytes = hasReplied ? allEventBytes : followedBytes;
+    unfollowedWeight = hasReplied ? 0 : unfollowedWeight;
     savedEvents += saved;
     if (!rounds.isEmpty()) {
       decideOnRounds();
@@ -273,12 +275,11 @@ final class Retention {
         shed(round);
       }
     }
-    if (!hasRoom()
-        || (allEventBytes - followedBytes >= MAX_REPEATED_BYTES
-            && last.lastEvent > droppedThrough)) {
-      if (sendOn()) {
-        return;
+    if (hasRoom()) {
+      if (unfollowedWeight >= MAX_REPEATED_WEIGHT) {
+        sendOn();
       }
+    } else if (!sendOn()) {
       shed(last);
       share.keep(0);
     }
@@ -286,12 +287,9 @@ final class Retention {
 
   /** Tells whether it has. A client that is far behind would not learn of it within its timeout. */
   private boolean sendOn() {
-    Round last = rounds.getLast();
-    long seconds = Duration.ofNanos(client.processedNanos() - last.nanos).toSeconds();
     if (hasSentOn
-        || last.lastEvent > takenThrough
-        || lastShed > client.answeredZxid()
-        || allEventBytes - last.eventBytes > seconds * MAX_BYTES_A_SECOND_TO_SEND_ON) {
+        || rounds.getLast().lastEvent > takenThrough
+        || lastShed > client.answeredZxid()) {
       return false;
     }
     hasSentOn = true;
@@ -360,7 +358,12 @@ final class Retention {
 
   /** How far the log should be packed, or zero if it has no event that is kept. */
   long packThrough() {
-    return lastRoundsEvent > trimmedThrough() ? lastDelivered : 0;
+    return Math.max(unsentThrough, lastRoundsEvent > trimmedThrough() ? lastDelivered : 0);
+  }
+
+  /** A replay holds up the events through this zxid, which are therefore packed unsent. */
+  void noteUnsent(long throughZxid) {
+    unsentThrough = throughZxid;
   }
 
   boolean isFoldDue() {

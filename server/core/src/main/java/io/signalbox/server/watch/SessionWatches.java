@@ -41,6 +41,8 @@ final class SessionWatches implements HeldWatches {
   /** So many removed watches count as spent. More could be made without any write. */
   private static final int MAX_REMOVED_AS_SPENT = 1024;
 
+  private static final int MIN_BYTES_BEFORE_A_PAUSE = 16 * 1024;
+
   private final Map<Watch, LocalSubscription> byWatch = new LinkedHashMap<>(2);
   private final Watcher watcher;
   private final WatchClient client;
@@ -71,6 +73,7 @@ final class SessionWatches implements HeldWatches {
   /** Whether its client may yet list, behind a request, a watch from before a load. */
   private boolean awaitsUnknown;
 
+  private boolean isPaused;
   private boolean mayOweUnnamed;
   private boolean hasChecked;
   private boolean hasHadPersistent;
@@ -509,11 +512,19 @@ final class SessionWatches implements HeldWatches {
   /**
    * Gives out the events up to and including a zxid, in commit order. Every change up to there must
    * have been added, or be held back. It stops early at a change that the client may yet ask for.
+   *
+   * @param mayPause it also stops once it has filled the client's link
    */
-  void deliver(long throughZxid) {
+  void deliver(long throughZxid, boolean mayPause) {
+    long pauseAtBytes = mayPause ? undeliveredBytes - MIN_BYTES_BEFORE_A_PAUSE : -1;
+    isPaused = false;
     while (hasUndeliveredThrough(throughZxid)
         && !awaitsUnknown
         && (knownThrough == null || hasUndeliveredThrough(knownThrough))) {
+      if (undeliveredBytes < pauseAtBytes && !client.isReady()) {
+        isPaused = true;
+        return;
+      }
       Change change = changes().element();
       boolean fires = false;
       boolean mayYetFire = false;
@@ -541,6 +552,10 @@ final class SessionWatches implements HeldWatches {
         watcher.garbage.noteUrgentLeftOver();
       }
     }
+  }
+
+  boolean isPaused() {
+    return isPaused;
   }
 
   List<LocalSubscription> concernedBy(Change change) {

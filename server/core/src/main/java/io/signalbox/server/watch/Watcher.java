@@ -174,7 +174,12 @@ public final class Watcher {
    * it has asked again, which it does when it is woken, or a call has come or been answered.
    */
   public boolean advance() {
-    if ((restoration != null && restoration.advance()) || step != Step.NONE || !client.isReady()) {
+    if ((restoration != null && restoration.advance()) || step != Step.NONE) {
+      return true;
+    }
+    boolean isReplaying = restoration != null && restoration.isReplaying();
+    if ((isReplaying && redirection == null && client.isIdle() && garbage.beginStepInReplay())
+        || !client.isReady()) {
       return true;
     }
     if (!client.isIdle()) {
@@ -185,7 +190,7 @@ public final class Watcher {
     long heardThrough = redirection == null ? offeredThrough : redirection.polledThrough();
     if (heardThrough > client.cursor()) {
       client.advanceTo(heardThrough);
-      watches.deliver(heardThrough);
+      deliverAtItsPace();
       client.wake();
       return true;
     }
@@ -249,7 +254,7 @@ public final class Watcher {
 
   /** Queues the events through a zxid that the cursor has reached. */
   public void deliver(long throughZxid) {
-    watches.deliver(throughZxid);
+    watches.deliver(throughZxid, false);
   }
 
   /**
@@ -397,8 +402,13 @@ public final class Watcher {
   /** Ends its step, if there is one, without a look at the store. */
   void finishStep() {
     step = Step.NONE;
-    watches.deliver(client.cursor());
+    deliverAtItsPace();
     client.wake();
+  }
+
+  /** Only a restoration holds up the calls, and goes on, if some events are left waiting. */
+  private void deliverAtItsPace() {
+    watches.deliver(client.cursor(), restoration != null && watches.hasHadPersistent());
   }
 
   void noteChores() {
@@ -426,7 +436,9 @@ public final class Watcher {
 
   void offer(Change change) {
     client.noteBusy();
-    watches.offer(change);
+    if (restoration == null || !restoration.leavesInLog(change)) {
+      watches.offer(change);
+    }
   }
 
   /** The feeds have offered all through the version. Tells how many changes it has given out. */
