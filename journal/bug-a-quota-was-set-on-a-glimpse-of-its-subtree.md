@@ -1,6 +1,6 @@
 # A quota was set on a glimpse of its subtree, which could freeze a loop
 
-2027-01-09 · current
+2027-01-09 · current, and [what was left is mended](bug-a-long-count-missed-writes.md)
 
 **Found by** models: one testing the servers' guards on 0.4, one following the runbooks, and one reading [an earlier fix](bug-a-stranger-limited-a-protected-subtree.md).
 

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Quotas are exact, and cause hardly a conflict while they have room. */
 class QuotaTest {
@@ -273,7 +273,6 @@ class QuotaTest {
   }
 
   @Test
-  @ExpectedToFail("A count that outlasts its version cannot tell which writes it has seen.")
   void aNewQuotaOnABusySubtreeThatOutlastsItsVersionIsExact() {
     plant(40, 200);
     client.must(create("/q/z", PERSISTENT), create(STATS, PERSISTENT));
@@ -287,6 +286,43 @@ class QuotaTest {
 
     assertThat(usage())
         .isEqualTo("count=%d,bytes=8000".formatted(8042 + hammers.getFirst().replies.size()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneWhoseNodesMoveAllOverItEvenIfItsServerDies(boolean dies) {
+    plant(40, 200);
+    client.must(create(STATS, PERSISTENT));
+    // Each move leaves the counters as they were.
+    Hammer mover =
+        new Hammer(
+            rig,
+            1,
+            n ->
+                multi(
+                    delete("/q/%d/%d".formatted(n / 200, n % 200)),
+                    create("/q/9/new-" + n, new byte[1], PERSISTENT)));
+    Client setter = rig.connect(2);
+    rig.store.setMaxDelay(Duration.ofMillis(120));
+    setter.send(create(LIMITS, ROOMY.getBytes(UTF_8), PERSISTENT));
+    for (int second = 0; second < 60 && !hasUsageLog(); second++) {
+      Hammer.run(rig, List.of(mover), Duration.ofSeconds(1));
+    }
+    if (dies) {
+      rig.server(2).kill();
+    }
+    for (int second = 0; second < 120 && hasUsageLog(); second++) {
+      Hammer.run(rig, List.of(mover), Duration.ofSeconds(1));
+    }
+    Hammer.settle(rig, List.of(mover));
+
+    assertThat(client.call(exists("/q/9", false)).stat().getNumChildren()).isGreaterThan(220);
+    assertThat(usage()).isEqualTo("count=8041,bytes=8000");
+    assertThat(hasUsageLog()).isFalse();
+  }
+
+  private boolean hasUsageLog() {
+    return rig.keys(it -> it.startsWith("U")).size() > 1;
   }
 
   @Test

@@ -67,6 +67,14 @@ public final class QuotaMonitor {
     if (index != known) {
       takeIn(index);
     }
+    // Whoever opened a log may have died, and it grows until a count closes it.
+    for (String logged : cache.latestLogged()) {
+      if (statuses.get(logged) instanceof Status status) {
+        busy = true;
+        new QuotaRecount(context, logged, usage -> onCounted(status, usage)).startUnlessCounted();
+        return;
+      }
+    }
     long nowNanos = context.loop().nowNanos();
     statuses.values().stream()
         .filter(

@@ -8,6 +8,7 @@ import io.signalbox.server.schema.Tables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One loop's copy of the quotas. The loop's tail says when they have changed, and the copy is then
@@ -25,6 +26,7 @@ public final class QuotaCache {
   private final Store store;
   private final Tables tables;
   private QuotaIndex index = QuotaIndex.EMPTY;
+  private Set<String> logged = Set.of();
   private boolean isCurrent = true;
   private boolean isReadingOrResting;
   private long changedAt;
@@ -47,6 +49,11 @@ public final class QuotaCache {
   /** The quotas as they were last read, which may be some seconds ago. */
   public QuotaIndex latest() {
     return index;
+  }
+
+  /** The paths of those among them whose logs were open. */
+  public Set<String> latestLogged() {
+    return logged;
   }
 
   /** Asks ahead of need for the quotas that a change to the path counts against. */
@@ -89,6 +96,11 @@ public final class QuotaCache {
     return found;
   }
 
+  /** Whether a quota's log is open, likewise. */
+  boolean isLogged(String quota, ReadView view) {
+    return isCurrent ? logged.contains(quota) : view.get(tables.quotas().logs().isOpen(quota));
+  }
+
   /** How many quotas there are, likewise. Only a new quota asks. */
   int count(ReadView view) {
     return isCurrent ? index.all().size() : view.get(tables.quotas().list()).size();
@@ -104,10 +116,12 @@ public final class QuotaCache {
   private void read(ReadView view) {
     long misses = view.misses();
     var limits = view.get(tables.quotas().list());
+    Set<String> open = view.get(tables.quotas().logs().allOpen());
     if (view.misses() != misses) {
       view.load(() -> read(view), this::rest);
     } else {
       index = new QuotaIndex(limits);
+      logged = open;
       isCurrent = view.version() >= changedAt;
       rest();
     }

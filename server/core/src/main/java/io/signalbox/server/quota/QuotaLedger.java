@@ -10,6 +10,7 @@ import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.RoomClaim;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.Usage;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -35,12 +36,17 @@ public final class QuotaLedger {
    */
   private static final int MAX_COUNTING_STEPS = 9;
 
+  private record Logged(String quota, String path, Usage change) {}
+
   private final ReadView view;
   private final QuotaCache cache;
   private final Quotas table;
 
   /** By the path of the quota. Like all below, it is immutable while it is empty. */
   private Map<String, Usage> changes = Map.of();
+
+  /** What makes those up, for the quotas whose logs are open. */
+  private List<Logged> logged = List.of();
 
   /** The most by which it has grown each quota that has a hard limit, at any of its zxids. */
   private Map<Quota, Usage> peaks = Map.of();
@@ -115,7 +121,12 @@ public final class QuotaLedger {
     List<Quota> counting = over(path);
     for (Quota quota : counting) {
       changes = changes.isEmpty() ? new LinkedHashMap<>() : changes;
-      Usage sum = changes.merge(quota.path(), Usage.of(after).minus(Usage.of(before)), Usage::plus);
+      Usage change = Usage.of(after).minus(Usage.of(before));
+      Usage sum = changes.merge(quota.path(), change, Usage::plus);
+      if (!change.equals(Usage.ZERO) && cache.isLogged(quota.path(), view)) {
+        logged = logged.isEmpty() ? new ArrayList<>() : logged;
+        logged.add(new Logged(quota.path(), path, change));
+      }
       if (quota.restricts(sum)) {
         peaks = peaks.isEmpty() ? new LinkedHashMap<>() : peaks;
         peaks.merge(quota, sum, Usage::max);
@@ -175,6 +186,11 @@ public final class QuotaLedger {
     if (!changes.isEmpty()) {
       changes.forEach((path, change) -> table.add(path, change, lastPath.hashCode(), into));
       peaks.forEach((quota, growth) -> claim(quota, growth, into));
+      changes.keySet().forEach(path -> table.logs().dependOnClosed(path, into));
+      for (int number = 0; number < logged.size(); number++) {
+        Logged entry = logged.get(number);
+        table.logs().append(entry.quota, number, entry.path, entry.change, into);
+      }
     }
     if (topLevel != null) {
       table.dependOnLimits(topLevel, into);

@@ -1,14 +1,20 @@
 package io.signalbox.server.quota;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Usage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Adds up a subtree's {@link Usage}, in steps that each read a bounded amount. It goes depth first,
@@ -18,11 +24,18 @@ public final class SubtreeCount {
   /** Nodes in one step. Each may bring 16 kB. */
   public static final int STEP_WEIGHT = 128;
 
-  private sealed interface Task {}
+  private sealed interface Task {
+    String path();
+  }
 
   private record Visit(String path) implements Task {}
 
-  private record Listing(String path, String afterName, int limit) implements Task {}
+  private record Listing(String path, String afterName, int limit) implements Task {
+    /** Whether this page or a later one would have the name. */
+    boolean includes(String name) {
+      return Arrays.compareUnsigned(name.getBytes(UTF_8), afterName.getBytes(UTF_8)) > 0;
+    }
+  }
 
   private final Deque<Task> tasks = new ArrayDeque<>();
   private final Consumer<Node> visitor;
@@ -46,6 +59,23 @@ public final class SubtreeCount {
   /** Of the nodes that have been visited so far. */
   public Usage total() {
     return total;
+  }
+
+  /** Tells of any path in the subtree whether the steps so far have dealt with it. */
+  public Predicate<String> passed() {
+    Map<String, Task> ahead = new HashMap<>();
+    tasks.forEach(task -> ahead.put(task.path(), task));
+    return path -> {
+      String child = "";
+      for (String at = path; !at.isEmpty(); at = at.substring(0, at.lastIndexOf('/'))) {
+        Task task = ahead.get(at);
+        if (task instanceof Visit || (task instanceof Listing page && page.includes(child))) {
+          return false;
+        }
+        child = at.substring(at.lastIndexOf('/') + 1);
+      }
+      return true;
+    };
   }
 
   /** Takes the next step and says so, unless the read view misses: then nothing has changed. */

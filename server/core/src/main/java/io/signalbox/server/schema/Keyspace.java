@@ -31,6 +31,8 @@ import java.nio.ByteBuffer;
  * q               a path          the limits of its quota                  Quotas
  * u     stripe path  a, b         a share of its nodes, of its bytes
  * U     path      a               vs of its last recount, counted?
+ *                 l vs number     a change in usage, and its node's path   UsageLogs
+ *                 b path          (that quota's changes are logged)
  * r     slice     a date path     vs, delay: a node that may be due        ReapCandidates
  * D, C  path      a session       the feed of a subscriber to its data     WatchTables
  *                                 or its children
@@ -245,6 +247,14 @@ final class Keyspace {
 
   static Key baseline(String path) {
     return key('U', path, MEMBER);
+  }
+
+  static Key openUsageLogs() {
+    return key('U', "", 'b');
+  }
+
+  static Key usageLog(String path) {
+    return key('U', path, LOG);
   }
 
   static Key candidates(int slice) {

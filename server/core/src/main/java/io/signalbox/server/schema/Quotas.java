@@ -39,10 +39,16 @@ public final class Quotas {
   private static final String STATS = "/zookeeper_stats";
 
   private final Versionstamps versionstamps;
+  private final UsageLogs logs;
   private final Key marker = Keyspace.registrations(Keyspace.QUOTAS_CHANGED);
 
   Quotas(Versionstamps versionstamps) {
     this.versionstamps = versionstamps;
+    this.logs = new UsageLogs(versionstamps);
+  }
+
+  public UsageLogs logs() {
+    return logs;
   }
 
   /**
@@ -179,9 +185,36 @@ public final class Quotas {
 
   /** Adds what a recount found to be missing. It conflicts with any change to the baseline. */
   public void correct(String path, Usage error, TransactionBuilder into) {
-    into.dependOn(Keyspace.baseline(path));
-    into.add(new Mutation.SetVersionstampedValue(Keyspace.baseline(path), 0, new byte[] {1}));
+    setBaseline(path, true, into);
     add(path, error, 0, into);
+  }
+
+  /** Says that the counters may be wrong. It conflicts likewise. */
+  public void doubt(String path, TransactionBuilder into) {
+    setBaseline(path, false, into);
+  }
+
+  /** The log stays open for as long as the baseline stays the same. */
+  public void openLog(String path, TransactionBuilder into) {
+    into.dependOn(Keyspace.baseline(path));
+    logs.open(path, into);
+    announce(into);
+  }
+
+  /** The same transaction must change the baseline. */
+  public void closeLog(String path, TransactionBuilder into) {
+    logs.close(path, into);
+    announce(into);
+  }
+
+  private static void setBaseline(String path, boolean isCounted, TransactionBuilder into) {
+    byte[] value = {(byte) (isCounted ? 1 : 0)};
+    into.dependOn(Keyspace.baseline(path));
+    into.add(new Mutation.SetVersionstampedValue(Keyspace.baseline(path), 0, value));
+  }
+
+  private void announce(TransactionBuilder into) {
+    into.add(new Mutation.SetVersionstampedValue(marker, 0, Keyspace.PRESENT));
   }
 
   /** Keeps the list in step with the nodes that hold the limits. */
@@ -192,6 +225,7 @@ public final class Quotas {
       return;
     }
     if (!isSameQuota) {
+      logs.close(path, into);
       for (int stripe = 0; stripe < STRIPES; stripe++) {
         into.add(new Mutation.ClearRange(stripe(path, stripe).range()));
       }
@@ -202,7 +236,7 @@ public final class Quotas {
     }
     Key entry = entry(path);
     into.add(after.exists() ? new Mutation.Set(entry, limits(after)) : new Mutation.Clear(entry));
-    into.add(new Mutation.SetVersionstampedValue(marker, 0, Keyspace.PRESENT));
+    announce(into);
     into.add(new Mutation.Clear(conflictKey(Paths.topLevel(path))));
   }
 

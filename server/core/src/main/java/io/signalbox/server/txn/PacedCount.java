@@ -4,6 +4,7 @@ import io.signalbox.server.flow.Lane;
 import io.signalbox.server.flow.Turn;
 import io.signalbox.server.quota.SubtreeCount;
 import io.signalbox.server.schema.ReadView;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
@@ -21,6 +22,7 @@ public final class PacedCount {
   private final SubtreeCount count;
   private final Predicate<ReadView> goesOn;
   private final LongConsumer done;
+  private Consumer<LongConsumer> renewal = goOn -> goOn.accept(ReadView.FRESH);
   private int stepNodes = SubtreeCount.STEP_WEIGHT;
   private boolean hasStepped;
 
@@ -34,6 +36,12 @@ public final class PacedCount {
     this.count = count;
     this.goesOn = goesOn;
     this.done = done;
+  }
+
+  /** Has this choose the next version, within the count's turn, whenever one has grown too old. */
+  PacedCount renewedBy(Consumer<LongConsumer> renewal) {
+    this.renewal = renewal;
+    return this;
   }
 
   /** The version may be {@link ReadView#FRESH}. No callback runs inside this call. */
@@ -51,10 +59,12 @@ public final class PacedCount {
     if (!isGivenUp && !tryStep(view)) {
       view.load(
           () -> step(view, turn),
-          () -> {
-            turn.end();
-            start(ReadView.FRESH);
-          });
+          () ->
+              renewal.accept(
+                  next -> {
+                    turn.end();
+                    start(next);
+                  }));
       return;
     }
     turn.end();
