@@ -1,6 +1,6 @@
 # The archive trusted a clock that it shared with a server
 
-2027-01-09 · current
+2027-01-09 · current, but for what it leaves open, which [a third clock has mended](bug-clocks-that-were-set-together-spoiled-the-archive.md)
 
 This was left over from [the rule of two clocks](bug-a-wrong-clock-ruined-the-archive.md). An archiver often runs on a server's machine, and then the two are one. Eight days ahead for three seconds, it gave every later change a wrong time.
 

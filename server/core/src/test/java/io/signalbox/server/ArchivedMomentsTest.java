@@ -75,6 +75,68 @@ class ArchivedMomentsTest {
     assertThat(at(between)).containsKey(new ItemId.Path("/during")).hasSize(5);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatItSharesWithEveryServer(boolean isRestarted) throws IOException {
+    Client neighbour = connectToTheArchiversMachine();
+    archiving.keep = ofSeconds(70);
+    archiving.start().awaitBase();
+    setClocksAhead(Duration.ofDays(8));
+    When ahead = archiving.awaitBase().catchUp();
+    neighbour.must(create("/during", PERSISTENT));
+    archiving.catchUp();
+    archiving.clockAhead = Duration.ZERO;
+    rig.runFor(ofSeconds(1));
+    assertThat((isRestarted ? archiving.start() : archiving).step()).isTrue();
+    When between = archiving.catchUp();
+    neighbour.must(create("/after", PERSISTENT));
+
+    assertThat(at(archiving.start().catchUp())).containsKey(new ItemId.Path("/after"));
+    assertThat(at(between)).containsKey(new ItemId.Path("/during")).hasSize(5);
+    assertThat(at(ahead)).hasSize(4);
+    assertThat(at(first)).hasSize(4);
+  }
+
+  @Test
+  void aTimeThatTheClocksHaveShownTwiceIsRefused() throws IOException {
+    Client neighbour = connectToTheArchiversMachine();
+    setClocksAhead(ofSeconds(10));
+    When twice = archiving.catchUp();
+    setClocksAhead(Duration.ZERO);
+    neighbour.must(create("/between", PERSISTENT));
+    rig.runFor(ofSeconds(15));
+
+    assertThat(at(archiving.catchUp())).hasSize(5);
+    assertThatThrownBy(() -> at(twice)).hasMessageContaining("more than once: name one of [zxid");
+  }
+
+  @Test
+  void oneThatStartsBesideTheOldTicksOfMostServersDatesNoChangeByThem() throws IOException {
+    int second = rig.startServer(ServerSettings.DEFAULTS, Duration.ZERO);
+    rig.runFor(ofSeconds(1));
+    rig.server(0).kill();
+    rig.server(second).kill();
+    rig.runFor(ofSeconds(60));
+    When between = When.time(archiving.clock.instant().minusSeconds(1));
+    rig.connect(rig.startServer(ServerSettings.DEFAULTS, Duration.ZERO))
+        .must(create("/after", PERSISTENT));
+
+    assertThat(at(archiving.start().catchUp())).containsKey(new ItemId.Path("/after"));
+    assertThat(at(between)).hasSize(4);
+  }
+
+  @Test
+  void aServersClockThatIsAheadDoesNotMoveTheRestOfABacklog() throws IOException {
+    rig.connect(rig.startServer(ServerSettings.DEFAULTS, Duration.ofHours(1)))
+        .must(create("/ahead", PERSISTENT));
+    client.must(create("/after", PERSISTENT));
+    When between = When.time(archiving.clock.instant().plusSeconds(1));
+    rig.runFor(ofSeconds(60));
+
+    archiving.start().catchUp();
+    assertThat(at(between)).hasSize(6);
+  }
+
   @Test
   void theLastTickOfADeadServerDoesNotMakeAChangeOlder() throws IOException {
     rig.server(0).kill();
@@ -132,6 +194,22 @@ class ArchivedMomentsTest {
     archiving.start();
 
     assertThat(archiving.names()).filteredOn(it -> it.startsWith("base")).hasSize(1);
+  }
+
+  /** From then on, that has the only server. */
+  private Client connectToTheArchiversMachine() throws IOException {
+    int server = rig.startServer(ServerSettings.DEFAULTS, () -> archiving.clockAhead);
+    rig.server(0).kill();
+    rig.runFor(ofSeconds(20));
+    archiving.catchUp();
+    return rig.connect(server);
+  }
+
+  private void setClocksAhead(Duration by) throws IOException {
+    archiving.clockAhead = by;
+    for (int i = 0; i < 5; i++) {
+      assertThat(archiving.step()).isTrue();
+    }
   }
 
   private Map<ItemId, Item> at(When when) {

@@ -71,7 +71,7 @@ public final class OpenArchive {
       String zone = meaning.assumedZone().map(it -> ", assuming the time zone " + it).orElse("");
       System.err.println("signalbox: " + option + " is " + show(meaning.when().value()) + zone);
     }
-    return meaning.when();
+    return archive.resolve(meaning.when());
   }
 
   /** In this machine's zone, in a form that {@link #when} reads. */

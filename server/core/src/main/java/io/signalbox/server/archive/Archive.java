@@ -5,10 +5,13 @@ import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.Progress;
 import io.signalbox.server.transfer.TransferFailure;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +25,7 @@ public final class Archive {
   private final Folder folder;
   private final Executor helpers;
   private final Consumer<Progress> progress;
+  private final Manifest manifest;
   private final List<Manifest.Run> runs;
   private final Moment end;
 
@@ -38,7 +42,8 @@ public final class Archive {
     this.helpers = helpers;
     this.folder = folder;
     this.progress = progress;
-    this.runs = Manifest.read(folder).runs();
+    this.manifest = Manifest.read(folder);
+    this.runs = manifest.runs();
     Moment last = runs.getLast().segments().getLast();
     String damage = null;
     try {
@@ -71,6 +76,38 @@ public final class Archive {
     if (lostEnd.isPresent() && !when.isBefore(end)) {
       throw new TransferFailure(lostEnd.get());
     }
+  }
+
+  /**
+   * The same moment, in a form that the other methods can compare. If the clocks have gone back,
+   * that is a zxid, and it throws unless they have shown the time just once.
+   */
+  public When resolve(When when) {
+    if (when.isZxid() || manifest.jumps().stream().allMatch(it -> it.millis() > 0)) {
+      return when;
+    }
+    List<Moment> bounds = new ArrayList<>(List.of(start()));
+    manifest.jumps().forEach(it -> bounds.addAll(List.of(it.before(), it.after())));
+    bounds.add(end);
+    if (bounds.stream().allMatch(when::isBefore) || bounds.stream().allMatch(when::isAfter)) {
+      return when;
+    }
+    List<When> found =
+        bounds.stream()
+            .gather(Gatherers.windowFixed(2))
+            .filter(it -> !when.isBefore(it.getFirst()) && !when.isAfter(it.getLast()))
+            .map(it -> When.zxid(searchBetween(it.getFirst(), it.getLast(), when)))
+            .toList();
+    if (found.size() == 1 && (lostEnd.isEmpty() || when.isBefore(end))) {
+      return found.getFirst();
+    }
+    requireUndamagedAt(when);
+    throw new TransferFailure(
+        found.isEmpty()
+            ? "the cluster's clocks have been set, and had not shown %s by the archive's end, which is %s"
+                .formatted(when, end)
+            : "the cluster's clocks have been set back, and may have shown %s more than once: name one of %s"
+                .formatted(when, found));
   }
 
   /** Those in which a change after one moment, and through the other, may lie. */
@@ -112,7 +149,8 @@ public final class Archive {
   }
 
   /** The last zxid of a moment. It throws unless the archive can show the tree of that moment. */
-  public long zxidOf(When when) {
+  public long zxidOf(When named) {
+    When when = resolve(named);
     requireUndamagedAt(when);
     if (when.isAfter(end)) {
       throw new TransferFailure(
@@ -160,7 +198,7 @@ public final class Archive {
   }
 
   Optional<Ancestry> branch() {
-    return new Manifest(runs).branch(folder, _ -> {});
+    return manifest.branch(folder, _ -> {});
   }
 
   /** That of its last run. */
@@ -171,6 +209,30 @@ public final class Archive {
   private long search(Manifest.Run run, When time) {
     Moment nextFile = run.segments().stream().filter(time::isBefore).findFirst().orElse(endOf(run));
     return read(time, time, _ -> {}).map(next -> next.zxid() - 1).orElse(nextFile.zxid());
+  }
+
+  /** For a time between two moments that have no jump between them. */
+  private long searchBetween(Moment first, Moment last, When time) {
+    long after = first.zxid();
+    long through = last.zxid();
+    for (Gap gap : gapsBetween(When.zxid(after), When.zxid(through))) {
+      if (time.isAfter(gap.from()) && time.isBefore(gap.to())) {
+        return gap.from().zxid() + 1;
+      }
+    }
+    for (Moment file : runs.stream().flatMap(run -> run.segments().stream()).toList()) {
+      if (file.zxid() > after && file.zxid() < through) {
+        after = time.isBefore(file) ? after : file.zxid();
+        through = time.isBefore(file) ? file.zxid() : through;
+      }
+    }
+    var ends = new LongSummaryStatistics();
+    ends.accept(through);
+    read(
+        When.zxid(after),
+        When.zxid(through),
+        change -> ends.accept(time.includes(change) ? Long.MAX_VALUE : change.zxid() - 1));
+    return ends.getMin();
   }
 
   /** The last that had begun by then, or else the first. */

@@ -146,6 +146,15 @@ final class ArchiveWriter {
     }
   }
 
+  /** The changes that are yet to be appended have times from this one on. */
+  void noteJump(long toMillis) throws IOException {
+    var jump = new ClockJump(end().zxid(), floorMillis, toMillis);
+    publish(manifest.withJump(jump));
+    host.warn(
+        "the clocks of this machine and of most servers have jumped by %,d s, after %s"
+            .formatted(jump.millis() / 1000, jump.before()));
+  }
+
   /** The files go first, since a full disk has no room for another manifest. */
   void deleteOldFiles(long nowMillis) throws IOException {
     Manifest kept = manifest.since(nowMillis - keep.toMillis());
@@ -180,12 +189,20 @@ final class ArchiveWriter {
     floorMillis = start.millis();
     try {
       segment = Segment.open(folder, start);
+      long afterZxid = 0;
+      for (ClockJump jump : manifest.jumps()) {
+        if (jump.zxid() >= start.zxid()) {
+          afterZxid = jump.zxid();
+          floorMillis = jump.toMillis();
+        }
+      }
+      When lastJump = When.zxid(afterZxid);
       segment.read(
           folder,
           When.zxid(0),
           When.zxid(Long.MAX_VALUE),
           Runnable::run,
-          change -> floorMillis = change.millis());
+          change -> floorMillis = lastJump.includes(change) ? floorMillis : change.millis());
       folder.truncate(Segment.nameOf(start), segment.length());
       isSound = true;
     } catch (TransferFailure damage) {

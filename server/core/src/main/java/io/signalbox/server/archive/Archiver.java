@@ -149,6 +149,10 @@ public final class Archiver {
       return true;
     }
     cursorZxid = look.cursor().orElseThrow().zxid();
+    if (!times.canDate()) {
+      store.sleep(PERIOD);
+      return true;
+    }
     var stretch = reader.read(archive.position(), look.end()).orElse(null);
     if (stretch == null) {
       return true;
@@ -166,6 +170,9 @@ public final class Archiver {
     // The zxids after a stopped store's last change may be given out by another.
     StreamPosition through = look.isStopped() ? stretch.afterLastChange() : stretch.through();
     boolean hasCaughtUp = through.equals(look.end());
+    if (times.followJump(stretch.changes(), hasCaughtUp)) {
+      archive.noteJump(times.floorMillis());
+    }
     stretch.changes().replaceAll(times::putInOrder);
     if (look.format() < Release.FORMAT_0_5) {
       stretch.changes().replaceAll(NodeChange::withOneTime);
@@ -287,7 +294,7 @@ public final class Archiver {
   /** It also reads the clocks. */
   private StreamState look() {
     record Seen(StreamState state, List<ExpiryIndex.LastTick> ticks) {}
-    long askedMillis = clock.millis();
+    ArchiveClock.Reading before = readClocks();
     Seen seen =
         store.await(
             store.beginToLook(
@@ -295,7 +302,11 @@ public final class Archiver {
                     new Seen(
                         StreamState.in(view),
                         view.get(view.tables().expiry().membership()).ticks())));
-    times.note(askedMillis, clock.millis(), seen.ticks);
+    times.note(before, readClocks(), seen.ticks);
     return seen.state;
+  }
+
+  private ArchiveClock.Reading readClocks() {
+    return new ArchiveClock.Reading(clock.millis(), Duration.ofNanos(store.nowNanos()).toMillis());
   }
 }

@@ -20,10 +20,12 @@ import java.util.stream.Stream;
 /**
  * Lists an archive's files, so that none can go missing unnoticed. It is text: a line that names
  * the format, a line for each run, file and gap, and a checksum. Times are in milliseconds.
+ *
+ * @param jumps they end the first run's line, where release 0.4 passes over them
  */
-record Manifest(List<Run> runs) {
+record Manifest(List<Run> runs, List<ClockJump> jumps) {
   static final String NAME = "manifest";
-  static final Manifest EMPTY = new Manifest(List.of());
+  static final Manifest EMPTY = new Manifest(List.of(), List.of());
 
   private static final String FORMAT = "Signalbox archive, format 1\n";
 
@@ -45,9 +47,9 @@ record Manifest(List<Run> runs) {
       return segments.getFirst();
     }
 
-    /** Less what only the moments before that time need. */
-    private Run since(long millis) {
-      List<Moment> kept = fromLast(bases, base -> base.millis() <= millis);
+    /** Less what only the old moments need. */
+    private Run without(Predicate<Moment> isOld) {
+      List<Moment> kept = fromLast(bases, isOld);
       return kept.size() == bases.size()
           ? this
           : new Run(
@@ -73,13 +75,19 @@ record Manifest(List<Run> runs) {
       throw new TransferFailure(folder.pathOf(NAME) + " is of a later version of Signalbox");
     }
     List<Run> runs = new ArrayList<>();
+    List<ClockJump> jumps = new ArrayList<>();
     for (String line : body.lines().skip(1).toList()) {
       String[] words = line.split(" ", -1);
       long number = Long.parseUnsignedLong(words[1], 16);
       if (words[0].equals("run")) {
+        Stream.of(words)
+            .filter(it -> it.startsWith(ClockJump.PREFIX))
+            .map(ClockJump::parse)
+            .forEach(jumps::add);
         Optional<Ancestry> branch =
             Stream.of(words)
                 .skip(2)
+                .filter(it -> !it.startsWith(ClockJump.PREFIX))
                 .findFirst()
                 .map(it -> Ancestry.decode(ByteBuffer.wrap(HexFormat.of().parseHex(it))));
         runs.add(new Run(number, branch, new ArrayList<>(), new ArrayList<>(), Optional.empty()));
@@ -93,14 +101,18 @@ record Manifest(List<Run> runs) {
         default -> runs.set(runs.size() - 1, ended(run, moment));
       }
     }
-    return new Manifest(runs);
+    return new Manifest(runs, jumps);
   }
 
   void write(Folder folder) throws IOException {
     StringBuilder body = new StringBuilder(FORMAT);
     for (Run run : runs) {
       String branch = run.branch.map(it -> " " + HexFormat.of().formatHex(it.encode())).orElse("");
-      body.append("run %016x%s\n".formatted(run.stream, branch));
+      body.append("run %016x%s".formatted(run.stream, branch));
+      if (run.equals(runs.getFirst())) {
+        jumps.forEach(it -> body.append(' ').append(it.word()));
+      }
+      body.append('\n');
       run.segments.forEach(it -> body.append(line("changes", it)));
       run.bases.forEach(it -> body.append(line("base", it)));
       run.end.ifPresent(it -> body.append(line("gap", it)));
@@ -131,6 +143,11 @@ record Manifest(List<Run> runs) {
                         run.segments.stream().filter(isKept).toList(),
                         run.bases.stream().filter(isKept).toList(),
                         run.end.filter(isKept).or(() -> Optional.of(end))))
+            .toList(),
+        jumps.stream()
+            .map(
+                it ->
+                    new ClockJump(Math.min(it.zxid(), end.zxid()), it.fromMillis(), it.toMillis()))
             .toList());
   }
 
@@ -155,7 +172,8 @@ record Manifest(List<Run> runs) {
     return new Manifest(
         plus(
             runs,
-            new Run(stream, Optional.of(branch), List.of(start), List.of(), Optional.empty())));
+            new Run(stream, Optional.of(branch), List.of(start), List.of(), Optional.empty())),
+        jumps);
   }
 
   Manifest withSegment(Moment start) {
@@ -170,15 +188,30 @@ record Manifest(List<Run> runs) {
 
   /** Less what only the moments before that time need. */
   Manifest since(long millis) {
-    return new Manifest(
+    Predicate<Moment> isOld = it -> it.millis() + jumpedSince(it) <= millis;
+    List<Run> kept =
         runs.stream()
-            .filter(run -> run.end.filter(end -> end.millis() < millis).isEmpty())
-            .map(run -> run.since(millis))
-            .toList());
+            .filter(run -> run.end.filter(isOld).isEmpty())
+            .map(run -> run.without(isOld))
+            .toList();
+    return new Manifest(
+        kept, jumps.stream().filter(it -> it.zxid() >= kept.getFirst().start().zxid()).toList());
+  }
+
+  Manifest withJump(ClockJump jump) {
+    return new Manifest(runs, plus(jumps, jump));
+  }
+
+  /** No file ages by that. One of the very zxid of a jump may be from either side of it. */
+  private long jumpedSince(Moment moment) {
+    return jumps.stream()
+        .filter(it -> it.zxid() > moment.zxid() || (it.zxid() == moment.zxid() && it.millis() > 0))
+        .mapToLong(ClockJump::millis)
+        .sum();
   }
 
   private Manifest withLast(Run run) {
-    return new Manifest(plus(runs.subList(0, runs.size() - 1), run));
+    return new Manifest(plus(runs.subList(0, runs.size() - 1), run), jumps);
   }
 
   private static Run ended(Run run, Moment end) {

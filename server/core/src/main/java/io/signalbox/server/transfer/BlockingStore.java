@@ -55,6 +55,11 @@ public final class BlockingStore {
     return new QuotaCache(loop, store, tables);
   }
 
+  /** Of a clock that nobody sets. */
+  public long nowNanos() {
+    return loop.nowNanos();
+  }
+
   public void sleep(Duration time) {
     var _ = this.<Boolean>call((access, done) -> access.later(time, () -> done.accept(true)));
   }
