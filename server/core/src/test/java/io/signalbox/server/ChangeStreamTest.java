@@ -1,5 +1,6 @@
 package io.signalbox.server;
 
+import io.signalbox.contract.Store;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.SEQUENTIAL;
@@ -48,9 +49,13 @@ class ChangeStreamTest {
   private final BlockingStore store = blockingStore(rig, rig.clientLoop);
 
   static BlockingStore blockingStore(Rig rig, Loop loop) {
+    return blockingStore(rig, loop, rig.store.connect(loop));
+  }
+
+  static BlockingStore blockingStore(Rig rig, Loop loop, Store store) {
     return new BlockingStore(
         loop,
-        rig.store.connect(loop),
+        store,
         new BlockingStore.Waiter() {
           @Override
           public <T> T await(Supplier<CompletableFuture<T>> start) {

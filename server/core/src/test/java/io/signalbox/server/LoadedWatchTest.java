@@ -60,10 +60,19 @@ class LoadedWatchTest {
   }
 
   @Test
+  void afterAPlannedMoveAOneShotWatchHearsOfANodeThatCameAndWent() {
+    assertHearsOfANodeThatCameAndWent(this::move);
+  }
+
+  @Test
   @ExpectedToFail(value = "A missing node shows nothing", withExceptions = AssertionError.class)
-  void aOneShotWatchHearsOfANodeThatCameAndWent() {
+  void soItDoesAfterAnImport() {
+    assertHearsOfANodeThatCameAndWent(() -> new Copy(old).finish().load(rig).join());
+  }
+
+  private void assertHearsOfANodeThatCameAndWent(Runnable load) {
     owner.outcomes(exists("/x", true));
-    new Copy(old).finish().load(rig).join();
+    load.run();
     rig.connect(0).must(create("/x", PERSISTENT), Client.delete("/x"));
 
     Client client = resumed();
@@ -176,6 +185,31 @@ class LoadedWatchTest {
 
     assertThat(client.events()).isEmpty();
     assertThat(client.connect(0)).isEqualTo(hasHadAReply);
+  }
+
+  /** No cluster serves meanwhile, and each round trip takes 80 ms. */
+  @ParameterizedTest
+  @CsvSource({"10, 1, 20000", "1, 1, 20000", "300, 300, 20"})
+  void theListenersOfAFarStoreAreReadInSeconds(int sessions, int paths, int changesEach) {
+    owner.must(Client.times(paths, i -> create("/" + i, PERSISTENT)));
+    for (int i = 0; i < sessions; i++) {
+      old.connect(0).must(Client.addWatch("/" + i % paths, true));
+    }
+    owner.must(Client.times(paths * changesEach, i -> Client.set("/" + i % paths, "v")));
+    old.runFor(Duration.ofSeconds(sessions == 1 ? 40 : 0));
+    old.server(0).kill();
+    var far = old.store.connect(old.clientLoop);
+    far.setExtraDelay(Duration.ofMillis(80));
+    Duration start = old.now();
+
+    Listeners found =
+        Listeners.in(
+            ChangeStreamTest.blockingStore(old, old.clientLoop, far), old.store.newestVersion());
+
+    assertThat(old.now().minus(start)).isLessThan(Duration.ofSeconds(4));
+    assertThat(found.all()).hasSize(sessions).allMatch(it -> it.mustHaveSeen() == 0);
+    assertThat(found.all().getFirst().packs().stream().flatMap(it -> it.changes().stream()))
+        .hasSize(changesEach);
   }
 
   private void move() {

@@ -65,6 +65,10 @@ public record LogPack(LogPosition first, LogPosition last, byte[] value) {
     return new LogPack(changes.getFirst(), changes.getLast(), value);
   }
 
+  public List<Change> changes() {
+    return changesOf(value);
+  }
+
   /** About what it takes of a store. */
   public int storedBytes() {
     return WatchTables.ROW_BYTES + value.length;

@@ -62,14 +62,18 @@ public final class WatchTables {
     into.add(
         new Mutation.SetVersionstampedValue(
             keyUnderSession(subscriber.session, watch), 0, PRESENT));
-    keyUnderParent(subscriber.session, watch)
-        .ifPresent(key -> into.add(new Mutation.Set(key, PRESENT)));
+    listUnderParent(subscriber.session, watch, into);
   }
 
-  /** For a persistent watch that a load brings with its events. Its versionstamp is zero. */
+  private static void listUnderParent(long session, Watch watch, TransactionBuilder into) {
+    keyUnderParent(session, watch).ifPresent(key -> into.add(new Mutation.Set(key, PRESENT)));
+  }
+
+  /** For a watch that a load brings. Its versionstamp is zero. */
   public void subscribeLoaded(long session, Watch watch, TransactionBuilder into) {
     redirect(new Subscriber(session, 0), watch, into);
     into.add(versionstamps.set(keyUnderSession(session, watch), 0, PRESENT));
+    listUnderParent(session, watch, into);
   }
 
   /** Makes one of the session's subscriptions tell it through another feed. */
@@ -92,6 +96,25 @@ public final class WatchTables {
   public RangeRead<List<Subscriber>> subscribers(Watch watch, int limit) {
     return new RangeRead<>(
         Range.startingWith(Keyspace.subscribers(watch)), limit, WatchTables::decodeSubscribers);
+  }
+
+  /** The sessions of the first subscriptions to any node's data, by its path. */
+  public RangeRead<Map<String, List<Long>>> firstSubscribersToData(int limit) {
+    Key all = new Key(new byte[] {(byte) Keyspace.spaceOfSubscribers(Watch.Kind.DATA)});
+    return new RangeRead<>(
+        Range.startingWith(all),
+        limit,
+        rows -> {
+          Map<String, List<Long>> sessions = new LinkedHashMap<>();
+          for (Row row : rows) {
+            int pathBytes = row.key().length() - row.keyLengthAfterGroup() - 1;
+            sessions
+                .computeIfAbsent(
+                    new String(row.key().bytes(), 1, pathBytes, UTF_8), _ -> new ArrayList<>())
+                .add(Keyspace.lastId(row.key()));
+          }
+          return sessions;
+        });
   }
 
   static List<Subscriber> decodeSubscribers(List<Row> rows) {

@@ -1,5 +1,11 @@
 package io.signalbox.server.transfer;
 
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import io.signalbox.server.schema.RangeRead;
+import io.signalbox.server.schema.WatchTables;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.server.schema.Change;
@@ -29,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a store's {@link Listeners}. Each gets an equal share of the room, for its newest events.
+ * No cluster serves meanwhile, and the store may be far away, so it reads all logs side by side.
  */
 final class ListenerScan {
   /** They travel in one block of the backup. */
@@ -42,103 +49,255 @@ final class ListenerScan {
   /** Events that would fit only if they compressed better than this are not tried. */
   private static final int BEST_RATIO = 16;
 
-  private static final int SESSIONS_AT_ONCE = 64;
-  private static final int FIRST_PAGE_ROWS = 16;
-  private static final int PAGE_ROWS = 200;
+  /** There may be millions, and each takes a look at its node. */
+  private static final int MAX_DATA_WATCHES = 16_000;
 
-  private record Start(long received, long lost, LogPage folded, LogPage log) {}
+  private static final int FIRST_PAGE_ROWS = 2;
+  private static final int PAGE_ROWS = 512;
 
-  private final BlockingStore store;
+  /** By this a page grows, and into so many parts a log is cut once its pages cannot. */
+  private static final int GROWTH = 16;
+
+  /** A row that is a pack counts as so many. */
+  private static final int ROWS_A_PACK = 64;
+
+  private record Start(long received, long lost) {}
+
+  /** Reads the first changes of a stretch of some log. It may miss. */
+  private interface Log {
+    LogPage read(LogPosition after, long throughZxid, int rows, ReadView view);
+  }
+
+  private final ReadRounds reads;
+  private final Tables tables;
   private final long zxid;
   private final Map<Long, Set<Watch>> watchesBySession = new TreeMap<>();
 
   /** What the shared feed has for each of those watches. */
   private final Map<Watch, Events> histories = new HashMap<>();
 
+  private final Map<Long, Start> starts = new HashMap<>();
+  private final Map<Long, Events> logs = new HashMap<>();
+  private final Map<Long, List<Watch>> onMissingNodes = new TreeMap<>();
   private int shareBytes;
 
   ListenerScan(BlockingStore store, long zxid) {
-    this.store = store;
+    this.reads = new ReadRounds(store);
+    this.tables = store.tables();
     this.zxid = zxid;
   }
 
   Listeners run() {
-    findSubscribers();
-    if (watchesBySession.isEmpty()) {
-      return Listeners.NONE;
-    }
-    shareBytes = Math.min(MAX_SESSION_BYTES, MAX_BYTES / watchesBySession.size());
-    readSharedFeed();
-    List<Listener> all = new ArrayList<>();
-    for (List<Long> ids :
-        watchesBySession.keySet().stream()
-            .gather(Gatherers.windowFixed(SESSIONS_AT_ONCE))
-            .toList()) {
-      List<Start> starts = store.look(view -> ids.stream().map(id -> start(id, view)).toList());
-      for (int i = 0; i < ids.size(); i++) {
-        all.add(read(ids.get(i), starts.get(i)));
-      }
-    }
-    all.removeIf(it -> it.sizeBytes() > shareBytes || it.watches().size() > MAX_SESSION_WATCHES);
-    return new Listeners(all);
+    findSubscribers(null);
+    findWatchesOnMissingNodes();
+    reads.finish();
+    shareBytes = Math.min(MAX_SESSION_BYTES, MAX_BYTES / Math.max(1, watchesBySession.size()));
+    watchesBySession.values().removeIf(it -> it.size() > MAX_SESSION_WATCHES);
+    watchesBySession.forEach(this::readLogs);
+    reads.finish();
+    readHistories();
+    reads.finish();
+    Map<Long, Listener> all = new TreeMap<>();
+    watchesBySession.forEach((session, watches) -> all.put(session, listener(session, watches)));
+    all.values().removeIf(it -> it.sizeBytes() > shareBytes);
+    addWatchesOnMissingNodes(all);
+    return new Listeners(List.copyOf(all.values()));
   }
 
-  private void findSubscribers() {
-    for (List<Registration> page = registrationsAfter(null);
-        !page.isEmpty();
-        page = registrationsAfter(page.getLast())) {
+  private void findSubscribers(@Nullable Registration last) {
+    int rows = ReadRounds.MAX_ROWS / 4;
+    reads.add(
+        rows,
+        view -> view.get(tables.registrations().page(last, rows)),
+        page -> {
+          page.forEach(it -> findSubscribersOf(it.watch()));
+          if (!page.isEmpty()) {
+            findSubscribers(page.getLast());
+          }
+        });
+  }
+
+  private void findSubscribersOf(Watch watch) {
+    if (histories.putIfAbsent(watch, new Events()) == null) {
+      reads.add(
+          FIRST_PAGE_ROWS,
+          view -> view.get(tables.watchTables().allSubscribers(watch)),
+          found -> {
+            for (WatchTables.Subscriber each : found) {
+              watchesBySession
+                  .computeIfAbsent(each.session(), _ -> new LinkedHashSet<>())
+                  .add(watch);
+            }
+          });
+    }
+  }
+
+  /** A node shows what any other one-shot watch has missed, but not that it came and went. */
+  private void findWatchesOnMissingNodes() {
+    reads.add(
+        MAX_DATA_WATCHES,
+        view -> view.get(tables.watchTables().firstSubscribersToData(MAX_DATA_WATCHES)),
+        found -> found.forEach(this::noteIfMissing));
+  }
+
+  private void noteIfMissing(String path, List<Long> sessions) {
+    var firstRow = new RangeRead<>(tables.nodes().node(path).range(), 1, List::isEmpty);
+    reads.add(
+        FIRST_PAGE_ROWS,
+        view -> view.get(firstRow),
+        isMissing -> {
+          for (long session : isMissing ? sessions : List.<Long>of()) {
+            onMissingNodes.computeIfAbsent(session, _ -> new ArrayList<>()).add(Watch.data(path));
+          }
+        });
+  }
+
+  /** They get only the room that is left, since no session depends on them. */
+  private void addWatchesOnMissingNodes(Map<Long, Listener> all) {
+    int roomBytes = MAX_BYTES - all.values().stream().mapToInt(Listener::sizeBytes).sum();
+    for (Map.Entry<Long, List<Watch>> each : onMissingNodes.entrySet()) {
+      long session = each.getKey();
+      Listener old = all.getOrDefault(session, new Listener(session, List.of(), 0, List.of()));
       List<Watch> watches =
-          page.stream()
-              .map(Registration::watch)
-              .filter(it -> !histories.containsKey(it))
-              .distinct()
+          Stream.concat(old.watches().stream(), each.getValue().stream())
+              .limit(MAX_SESSION_WATCHES)
               .toList();
-      var found =
-          store.look(
-              view ->
-                  watches.stream()
-                      .map(it -> view.get(view.tables().watchTables().allSubscribers(it)))
-                      .toList());
-      for (int i = 0; i < watches.size(); i++) {
-        Watch watch = watches.get(i);
-        histories.put(watch, new Events());
-        found
-            .get(i)
-            .forEach(
-                it ->
-                    watchesBySession
-                        .computeIfAbsent(it.session(), _ -> new LinkedHashSet<>())
-                        .add(watch));
+      var wider = new Listener(session, watches, old.mustHaveSeen(), old.packs());
+      int addedBytes = wider.sizeBytes() - (all.containsKey(session) ? old.sizeBytes() : 0);
+      if (addedBytes <= roomBytes && wider.sizeBytes() <= MAX_SESSION_BYTES) {
+        roomBytes -= addedBytes;
+        all.put(session, wider);
       }
     }
   }
 
-  private List<Registration> registrationsAfter(@Nullable Registration last) {
-    return store.look(view -> view.get(view.tables().registrations().page(last, PAGE_ROWS)));
+  private void readLogs(long session, Set<Watch> watches) {
+    Events events = new Events();
+    logs.put(session, events);
+    Consumer<Change> found =
+        change -> {
+          if (change.allWatches().stream().anyMatch(watches::contains)) {
+            events.add(change);
+          }
+        };
+    reads.add(4, view -> start(session, view), start -> starts.put(session, start));
+    Log folded =
+        (after, through, rows, view) ->
+            view.get(tables.unconfirmed().folded(session, after, through, rows));
+    Log log =
+        (after, through, rows, view) ->
+            view.get(tables.watchTables().log(session, after, through, rows));
+    new Reading(folded, found, events).begin(0, zxid);
+    new Reading(log, found, events).begin(0, zxid);
   }
 
-  private void readSharedFeed() {
-    for (var page = sharedAfter(new LogPosition.EndOf(0));
-        !page.isEmpty();
-        page = sharedAfter(page.getLast().change())) {
-      for (ChangeFeeds.Entry entry : page) {
-        if (histories.get(entry.watch()) instanceof Events history) {
-          history.add(entry.change());
-        }
-      }
+  private void readHistories() {
+    Map<Watch, Long> received = new LinkedHashMap<>();
+    watchesBySession.forEach(
+        (session, watches) -> {
+          long had = requireNonNull(starts.get(session)).received;
+          watches.forEach(watch -> received.merge(watch, had, Math::min));
+        });
+    received.forEach(
+        (watch, had) -> {
+          Events events = requireNonNull(histories.get(watch));
+          new Reading(history(watch), events::add, events).begin(had, zxid);
+        });
+    if (!received.isEmpty()) {
+      reads.add(
+          1,
+          view -> view.get(tables.feeds().unindexedThrough()),
+          through ->
+              readUnindexed(
+                  new LogPosition.EndOf(Collections.min(received.values())),
+                  Math.min(zxid, through)));
     }
   }
 
-  private List<ChangeFeeds.Entry> sharedAfter(LogPosition after) {
-    return store
-        .look(
+  private Log history(Watch watch) {
+    return (after, through, rows, view) -> {
+      List<Change> changes =
+          view.get(tables.watchTables().history(watch, after, through, rows)).stream()
+              .map(it -> tables.feeds().withAcl(it, view))
+              .toList();
+      return new LogPage(changes, changes.size() == rows, 2 * rows, 0);
+    };
+  }
+
+  /** What the histories lack, since the store had no room for it. */
+  private void readUnindexed(LogPosition after, long through) {
+    int rows = ReadRounds.MAX_ROWS / 8;
+    if (after.compareTo(new LogPosition.EndOf(through)) >= 0) {
+      return;
+    }
+    reads.add(
+        rows,
+        view -> view.get(tables.feeds().between(ChangeFeeds.SHARED, after, through, rows)),
+        page -> {
+          for (ChangeFeeds.Entry entry : page.entries()) {
+            if (histories.get(entry.watch()) instanceof Events history) {
+              history.add(entry.change());
+            }
+          }
+          if (!page.entries().isEmpty()) {
+            readUnindexed(page.entries().getLast().change(), through);
+          }
+        });
+  }
+
+  /** Reads a long log in many parts at once, and none that newer events have left no room for. */
+  private final class Reading {
+    private final Log log;
+    private final Consumer<Change> found;
+    private final Events events;
+
+    Reading(Log log, Consumer<Change> found, Events events) {
+      this.log = log;
+      this.found = found;
+      this.events = events;
+    }
+
+    void begin(long afterZxid, long throughZxid) {
+      add(new LogPosition.EndOf(afterZxid), throughZxid, FIRST_PAGE_ROWS, 1);
+    }
+
+    private void add(LogPosition after, long through, int rows, int weight) {
+      if (after.compareTo(new LogPosition.EndOf(through)) < 0) {
+        reads.add(
+            rows * weight,
             view ->
-                view.get(view.tables().feeds().between(ChangeFeeds.SHARED, after, zxid, PAGE_ROWS)))
-        .entries();
+                through > events.droppedThrough
+                    ? log.read(after, through, rows, view)
+                    : new LogPage(List.of(), false, 0, 0),
+            page -> {
+              page.changes().forEach(found);
+              if (page.hasMore()) {
+                goOn(page, through, rows);
+              }
+            });
+      }
+    }
+
+    private void goOn(LogPage page, long through, int rows) {
+      Change last = page.changes().getLast();
+      boolean hasPacks = page.nextLimit() < 2 * rows || page.changes().size() > rows;
+      if (!hasPacks && rows < PAGE_ROWS) {
+        add(last, through, GROWTH * rows, 1);
+        return;
+      }
+      long left = through - last.zxid();
+      long covered = last.zxid() - page.changes().getFirst().zxid() + 1;
+      int parts = Math.clamp(left / covered + 1, 1, GROWTH);
+      LogPosition after = last;
+      for (int part = 1; part <= parts; part++) {
+        long end = part == parts ? through : last.zxid() + left / parts * part;
+        add(after, end, hasPacks ? FIRST_PAGE_ROWS : rows, hasPacks ? ROWS_A_PACK : 1);
+        after = new LogPosition.EndOf(end);
+      }
+    }
   }
 
   private Start start(long session, ReadView view) {
-    Tables tables = view.tables();
     long received = view.get(tables.watchTables().trimmedThrough(session));
     for (Heartbeat heartbeat : view.get(tables.expiry().heartbeat(session))) {
       received = Math.max(received, heartbeat.received());
@@ -146,29 +305,13 @@ final class ListenerScan {
     long sharedTrimmed = view.get(tables.feeds().trimmedThrough(ChangeFeeds.SHARED));
     var marks = view.get(tables.unconfirmed().marks(session));
     long lost = Math.max(marks.mustHaveSeen(), marks.shedThrough());
-    LogPosition first = new LogPosition.EndOf(0);
-    return new Start(
-        received,
-        Math.max(lost, sharedTrimmed > received ? sharedTrimmed : 0),
-        view.get(tables.unconfirmed().folded(session, first, zxid, FIRST_PAGE_ROWS)),
-        view.get(tables.watchTables().log(session, first, zxid, FIRST_PAGE_ROWS)));
+    return new Start(received, Math.max(lost, sharedTrimmed > received ? sharedTrimmed : 0));
   }
 
-  private Listener read(long session, Start start) {
-    Set<Watch> watches = watchesBySession.getOrDefault(session, Set.of());
-    Events events = new Events();
+  private Listener listener(long session, Set<Watch> watches) {
+    Start start = requireNonNull(starts.get(session));
+    Events events = requireNonNull(logs.remove(session));
     events.dropThrough(start.lost);
-    addPages(
-        start.folded,
-        (view, after) ->
-            view.get(view.tables().unconfirmed().folded(session, after, zxid, FIRST_PAGE_ROWS)),
-        watches,
-        events);
-    addPages(
-        start.log,
-        (view, after) -> view.get(view.tables().watchTables().log(session, after, zxid, PAGE_ROWS)),
-        watches,
-        events);
     for (Watch watch : watches) {
       Events history = requireNonNull(histories.get(watch));
       events.dropThrough(history.droppedThrough > start.received ? history.droppedThrough : 0);
@@ -182,20 +325,6 @@ final class ListenerScan {
       listener = new Listener(session, listener.watches(), events.droppedThrough, packs);
     }
     return listener;
-  }
-
-  private void addPages(
-      LogPage first, BiFunction<ReadView, Change, LogPage> next, Set<Watch> watches, Events into) {
-    for (LogPage page = first; ; ) {
-      page.changes().stream()
-          .filter(it -> it.allWatches().stream().anyMatch(watches::contains))
-          .forEach(into::add);
-      if (!page.hasMore()) {
-        return;
-      }
-      Change last = page.changes().getLast();
-      page = store.look(view -> next.apply(view, last));
-    }
   }
 
   /** The newest of some events, with no gap. */

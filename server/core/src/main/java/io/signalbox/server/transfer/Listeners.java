@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /**
  * The sessions' persistent watches and their unconfirmed events, which a planned move or promotion
  * takes along. The tree cannot stand in for those, so without them a listener whose nodes have
- * changed expires.
+ * changed expires. Some one-shot watches on missing nodes go with them.
  */
 public record Listeners(List<Listener> all) {
   public static final Listeners NONE = new Listeners(List.of());
@@ -48,7 +48,9 @@ public record Listeners(List<Listener> all) {
     public void write(long loadedZxid, Tables tables, TransactionBuilder into) {
       for (Watch watch : watches) {
         tables.watchTables().subscribeLoaded(session, watch, into);
-        tables.registrations().register(watch, into);
+        if (watch.isPersistent()) {
+          tables.registrations().register(watch, into);
+        }
       }
       tables.watchTables().trim(session, loadedZxid, into);
       tables.unconfirmed().noteShed(session, mustHaveSeen, into);
