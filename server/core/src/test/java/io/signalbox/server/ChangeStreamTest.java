@@ -1,6 +1,5 @@
 package io.signalbox.server;
 
-import io.signalbox.contract.Store;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.SEQUENTIAL;
@@ -12,6 +11,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Store;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.OpCode;
 import io.signalbox.runtime.Loop;

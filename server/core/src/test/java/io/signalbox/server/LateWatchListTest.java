@@ -154,6 +154,18 @@ class LateWatchListTest extends MovingWatcher {
   }
 
   @Test
+  void aListShowsNoMoreOfAHiddenDeletionThanOfANodeThatNeverWas() {
+    watcher.must(get("/a", true));
+    watcher.cut();
+    writer.must(Client.setAcl("/a", AclTest.ANN_ALL), Client.delete("/a"), Client.set("/b", "v"));
+
+    moveWith(watcher.setWatches(List.of("/a", "/never"), NONE, NONE));
+
+    assertThat(watcher.events()).containsExactlyInAnyOrder("DELETED /a", "DELETED /never");
+    assertThat(distinctEvents(watcher)).as("their zxids").isOne();
+  }
+
+  @Test
   void goWithoutAWatchIsAnsweredAtItsSecondPing() {
     Duration start = comeBackWithASpentWatch();
     watcher.must(get("/a", false));

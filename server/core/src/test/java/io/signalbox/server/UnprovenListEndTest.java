@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.wireclient.Op;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -189,6 +190,40 @@ class UnprovenListEndTest extends MovingWatcher {
     watcher.must(set("/a", "w"));
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  /** It pings after a third of its timeout without any frame, so a late pong puts that off. */
+  @Test
+  void nodeWithoutAWatchIsAnsweredWellWithinItsTimeout() {
+    beginLike(Library.NODE);
+    watcher.pinging = false;
+    comeBackWithASpentWatch();
+    int read = watcher.send(get("/a", false));
+    for (int step = 0; step < 850; step++) {
+      rig.runFor(ofMillis(10));
+      var busy = Collections.max(List.of(watcher.lastSent, watcher.lastHeard));
+      if (rig.now().minus(busy).toMillis() >= 3333) {
+        watcher.ping();
+      }
+    }
+
+    assertThat(watcher.hasReply(read)).isTrue();
+  }
+
+  /** Its first call did not show that it is Go, as when its first connection ended too soon. */
+  @Test
+  void aPersistentWatchShowsThatAPieceMayBeAnsweredOutOfTurn() {
+    beginLike(Library.NODE);
+    watcher.must(get("/b", true));
+    comeBackWithASpentWatch();
+    watcher.frames.clear();
+
+    int added = watcher.send(Client.addWatch("/c", false));
+    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
+    watcher.must(watcher.setWatches(NONE, NONE, NONE));
+    watcher.reply(added);
+
+    assertThat(watcher.events()).isEmpty();
   }
 
   @Test

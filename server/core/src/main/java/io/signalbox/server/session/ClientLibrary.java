@@ -22,9 +22,15 @@ final class ClientLibrary {
 
   /**
    * Whether Node.js could not have sent the call. It gives logins their own xid, and numbers all
-   * else from zero in each session. Go numbers everything, from one.
+   * else from zero in each session. Go numbers everything, from one. Node.js has no persistent
+   * watches.
    */
   static boolean rulesOutNode(Call call, boolean isFirstOfSession) {
+    if (call.request() instanceof Request.AddWatch
+        || (call.request() instanceof Request.SetWatches list
+            && !(list.persistent().isEmpty() && list.recursive().isEmpty()))) {
+      return true;
+    }
     return call.request() instanceof Request.Auth
         ? call.xid() != XID_OF_A_LOGIN
         : isFirstOfSession && call.xid() != 0;

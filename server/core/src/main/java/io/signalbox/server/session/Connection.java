@@ -445,6 +445,11 @@ final class Connection extends Inbox implements Link.Receiver {
     return idlePings == null ? 0 : idlePings.inARow();
   }
 
+  /** Whether only more pings may show that its client has listed all its watches. */
+  boolean awaitsPings() {
+    return idlePings() > 0 && isServing() && session().watcher().awaitsList();
+  }
+
   /** Whether the client may be waiting for a reply, or for the answer to its handshake. */
   boolean owesAnswer() {
     return isServing() && (awaitsClientsClose || hasCalls() || hasHeldReply() || sentFrames() == 0);

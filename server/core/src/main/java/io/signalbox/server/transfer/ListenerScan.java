@@ -1,11 +1,5 @@
 package io.signalbox.server.transfer;
 
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import io.signalbox.server.schema.RangeRead;
-import io.signalbox.server.schema.WatchTables;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.server.schema.Change;
@@ -15,13 +9,17 @@ import io.signalbox.server.schema.LogPack;
 import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.schema.LongAcls;
 import io.signalbox.server.schema.PersistentWatchRegistry.Registration;
+import io.signalbox.server.schema.RangeRead;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.Watch;
+import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.schema.WatchTables.LogPage;
 import io.signalbox.server.transfer.Listeners.Listener;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +27,8 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiFunction;
-import java.util.stream.Gatherers;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
