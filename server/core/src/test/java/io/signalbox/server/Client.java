@@ -349,8 +349,7 @@ final class Client {
       Frame reply = reply(sent[i]);
       assertThat(reply.error).isEqualTo(ErrorCode.OK);
       if (ops[i].code() == OpCode.MULTI) {
-        int firstStep = reply.read(new MultiHeader()).getErr();
-        assertThat(firstStep).isNotEqualTo(ErrorCode.BAD_ARGUMENTS.code());
+        assertThat(Wire.errorAmongSteps(reply.body.duplicate())).isEqualTo(ErrorCode.OK);
       }
     }
   }

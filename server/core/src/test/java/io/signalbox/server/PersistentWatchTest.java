@@ -46,7 +46,7 @@ class PersistentWatchTest {
     watcher.must(addWatch("/a", true), addWatch("/a/b", true), addWatch("/a/b", false));
     watcher.must(addWatch("/", true), exists("/a/b", true));
 
-    writer.must(
+    writer.outcomes(
         multi(set("/a/b", "1"), set("/a/b", "2"), create("/a/b/c", PERSISTENT)),
         multi(set("/a", "never"), delete("/a")),
         delete("/a/b/c"));

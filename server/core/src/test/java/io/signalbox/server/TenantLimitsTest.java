@@ -387,11 +387,7 @@ class TenantLimitsTest extends WithOperator {
   @Test
   void aUsersOldSessionsStayAndNoNewOneGetsInByResumingBeforeItsLogin() {
     Op login = auth("digest", "ann:x");
-    Client away = rig.connect(1);
-    List.of(client, away).forEach(it -> it.must(login));
-    away.cut();
-    limit(user("ann"), 0, 0, 0, 1);
-    away.connect(2);
+    Client away = resumeOneOfTwoUnderANewLimitOfOne(login);
     away.must(login);
 
     Client plain = rig.connect(1);
@@ -410,16 +406,21 @@ class TenantLimitsTest extends WithOperator {
   @Test
   void anOldSessionStaysThoughItsFirstConnectionUnderTheLimitBrokeBeforeItsLogin() {
     Op login = auth("digest", "ann:x");
-    Client away = rig.connect(1);
-    List.of(client, away).forEach(it -> it.must(login));
-    away.cut();
-    limit(user("ann"), 0, 0, 0, 1);
-    away.connect(2);
+    Client away = resumeOneOfTwoUnderANewLimitOfOne(login);
     away.connect(1);
     away.must(login);
     rig.runFor(SOON);
 
     away.must(SET);
+  }
+
+  private Client resumeOneOfTwoUnderANewLimitOfOne(Op login) {
+    Client away = rig.connect(1);
+    List.of(client, away).forEach(it -> it.must(login));
+    away.cut();
+    limit(user("ann"), 0, 0, 0, 1);
+    away.connect(2);
+    return away;
   }
 
   @Test

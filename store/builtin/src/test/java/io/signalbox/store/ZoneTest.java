@@ -15,14 +15,16 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where a client in zone a sends its calls, when six nodes in three zones are equally near. */
 class ZoneTest {
-  private final Story story = new Story(new Shape(6, 3, 3, 0), Story.NO_CHECKPOINTS);
+  private Story story = new Story(new Shape(6, 3, 3, 0), Story.NO_CHECKPOINTS);
   private final List<Address> read = new ArrayList<>();
   private final Set<Address> subscribed = new HashSet<>();
 
@@ -64,6 +66,27 @@ class ZoneTest {
     story.letPass(5000);
     subscribed.remove(far);
     story.cluster.network.reset("zoned", far.host());
+    story.write(20);
+
+    assertThat(subscribed).map(this::zoneOf).hasSize(2).containsOnlyOnce("a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node that was reset is passed over, and nothing goes back to it",
+      withExceptions = AssertionError.class)
+  void soItDoesAfterBothAreResetAtOnce() {
+    IntStream.rangeClosed(1, 60).forEach(this::resetBothSubscriptions);
+  }
+
+  private void resetBothSubscriptions(int seed) {
+    story = new Story(seed, new Shape(6, 3, 3, 0), Story.NO_CHECKPOINTS);
+    subscribed.clear();
+    connect();
+    subscribed.forEach(it -> story.cluster.network.reset("zoned", it.host()));
+    subscribed.clear();
+    story.write(20);
+    story.letPass(5000);
     story.write(20);
 
     assertThat(subscribed).map(this::zoneOf).hasSize(2).containsOnlyOnce("a");
