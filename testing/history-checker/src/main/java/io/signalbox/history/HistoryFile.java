@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 public final class HistoryFile implements Consumer<Entry>, AutoCloseable {
   private static final String HEADER = "signalbox history 1";
   private static final int BUFFER_BYTES = 1 << 16;
+  private static final int ONE_NODE = 2;
 
   private final DataOutputStream out;
 
@@ -63,7 +64,7 @@ public final class HistoryFile implements Consumer<Entry>, AutoCloseable {
           out.writeByte('F');
           out.writeUTF(fault.what());
           out.writeLong(fault.maxHoldNanos());
-          out.writeBoolean(fault.reach().store());
+          out.writeByte(fault.reach().leavesAMajority() ? ONE_NODE : fault.reach().store() ? 1 : 0);
           out.writeUTF(String.join(" ", fault.reach().servers()));
           out.writeBoolean(fault.reach().clients());
           out.writeLong(fault.reach().syncNanos());
@@ -114,13 +115,14 @@ public final class HistoryFile implements Consumer<Entry>, AutoCloseable {
   }
 
   private static Reach readReach(DataInputStream in) throws IOException {
-    boolean store = in.readBoolean();
+    byte store = in.readByte();
     String servers = in.readUTF();
     return new Reach(
-        store,
+        store != 0,
         servers.isEmpty() ? List.of() : List.of(servers.split(" ")),
         in.readBoolean(),
-        in.readLong());
+        in.readLong(),
+        store == ONE_NODE);
   }
 
   private static byte[] readFrame(DataInputStream in) throws IOException {

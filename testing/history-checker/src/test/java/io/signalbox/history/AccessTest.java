@@ -107,22 +107,32 @@ class AccessTest {
   /** The record does not show whether the cleanup came before a login or after it. */
   @Test
   void soMayOneThatLoggedInWhileACleanupWasUnseen() {
+    assertCaught(EVENT_FIRST, (script, lie) -> missACleanup(script, lie ? "ann" : "bob"));
+  }
+
+  @Test
+  void butNotIfAnyStatPutsTheCleanupAfterTheLogin() {
     assertCaught(
         EVENT_FIRST,
         (script, lie) -> {
-          Peer ann = script.open();
-          ann.create("/a", "a", 1);
-          script.open().create(Step.create("/a/e", "e", Step.EPHEMERAL), "/a/e", 2);
-          ann.answer(
-              ann.send(Step.reserve("/a", "ann")), 3, new Stat(1, 1, 0, 0, 0, 1, 1, 0, 1, 1, 2));
-          ann.logIn(lie ? "ann" : "bob");
-          ann.answer(ann.send(Step.addWatch(new PersistentWatch("/a", false))), 3);
-          ann.read("/a/e", 4, "e", new Stat(2, 2, 0, 0, 0, 0, 0, 2, 1, 0, 2));
-          script.pass(Duration.ofSeconds(5));
-          ann.logIn("ann");
-          ann.miss("/b", 6);
-          ann.list("/a", 7);
+          missACleanup(script, "bob")
+              .read("/a", 8, "a", new Stat(1, 1, 0, 0, 0, 2, 1, 0, 1, 0, lie ? 7 : 5));
         });
+  }
+
+  private static Peer missACleanup(Script script, String firstUser) {
+    Peer ann = script.open();
+    ann.create("/a", "a", 1);
+    script.open().create(Step.create("/a/e", "e", Step.EPHEMERAL), "/a/e", 2);
+    ann.answer(ann.send(Step.reserve("/a", "ann")), 3, new Stat(1, 1, 0, 0, 0, 1, 1, 0, 1, 1, 2));
+    ann.logIn(firstUser);
+    ann.answer(ann.send(Step.addWatch(new PersistentWatch("/a", false))), 3);
+    ann.read("/a/e", 4, "e", new Stat(2, 2, 0, 0, 0, 0, 0, 2, 1, 0, 2));
+    script.pass(Duration.ofSeconds(5));
+    ann.logIn("ann");
+    ann.miss("/b", 6);
+    ann.list("/a", 7);
+    return ann;
   }
 
   @Test

@@ -72,12 +72,22 @@ class ServiceTest {
 
   @Test
   void onlyAFaultOfItsOwnServerExcusesAWait() {
+    assertExcusesAWait(Reach.servers(List.of(Script.SERVER)), Reach.servers(List.of("other")));
+  }
+
+  @Test
+  void orOneOfMoreThanOneStoreNode() {
+    assertExcusesAWait(Reach.STORE, Reach.ONE_STORE_NODE);
+  }
+
+  private static void assertExcusesAWait(Reach does, Reach doesNot) {
     assertCaught(
         SERVICE,
         (script, lie) -> {
           Peer client = script.open();
+          script.beginFault(UNTIL_IT_ENDS, lie ? doesNot : does);
+          script.work(3, 1);
           int xid = client.send(CREATE);
-          script.beginFault(UNTIL_IT_ENDS, Reach.servers(List.of(lie ? "other" : Script.SERVER)));
           script.work(11, 100);
           client.answer(xid, 999, new CreateResponse("/n"));
         });

@@ -305,6 +305,47 @@ class SessionPromisesTest {
   }
 
   @Test
+  void aStoreHangsForAsLongAsOneNodeIsDown() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> hangDuring(script, lie ? Reach.ONE_STORE_NODE : Reach.STORE));
+  }
+
+  @Test
+  void itMayIfAnotherHasOnlyJustComeBack() {
+    assertCaught(
+        PROMPT_CLEANUP,
+        (script, lie) -> {
+          script.beginFault(0, Reach.ONE_STORE_NODE);
+          script.endFault();
+          script.pass(Duration.ofSeconds(lie ? 4 : 2));
+          hangDuring(script, Reach.ONE_STORE_NODE);
+        });
+  }
+
+  private static void hangDuring(Script script, Reach reach) {
+    script.undisturbed();
+    ownEphemeral(script);
+    script.beginFault(0, reach);
+    script.pass(Duration.ofSeconds(13));
+    script.open().list("/d", 999, "e");
+  }
+
+  @Test
+  void aSessionAgesAtTheEdgesOfAnOutage() {
+    assertCaught(
+        NO_EARLY_EXPIRY,
+        (script, lie) -> {
+          Peer client = script.open();
+          script.beginOutage("partial");
+          script.pass(Duration.ofSeconds(5));
+          script.endOutage("partial");
+          script.pass(Duration.ofMillis(lie ? 3_300 : 4_000));
+          client.isToldExpired();
+        });
+  }
+
+  @Test
   void aStoreMayTakeLongerToRestartOnSlowDisks() {
     assertCaught(
         PROMPT_CLEANUP,

@@ -295,6 +295,7 @@ class TreePromisesTest {
     script.undisturbed();
     script.beginFault(7, new Reach(false, List.of("a:1", "b:2"), true));
     script.beginSlowDisks();
+    script.beginFault(0, Reach.ONE_STORE_NODE);
     script.endFault();
     script.entries.add(new Entry.Closed(99, 0, true));
     script.calm();

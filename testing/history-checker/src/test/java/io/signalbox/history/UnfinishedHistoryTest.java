@@ -51,6 +51,21 @@ class UnfinishedHistoryTest {
     assertThat(verdict.render()).contains("undecided x").containsOnlyOnce("BROKEN");
   }
 
+  @Test
+  void anEarlyExpiryAStaleZxidAndAReplyOutOfTurnNeedNoTree() {
+    Peer client = script.open();
+    client.create("/n", "a", 2);
+    client.miss("/m", 1);
+    client.listWatchesPastARead("/n", 2, "a", stat(2, 2, 0));
+    client.isToldExpired();
+    Verdict verdict = script.verdict();
+
+    verdict.abstain();
+
+    assertThat(verdict.broken())
+        .containsExactly(Promise.ORDERED, Promise.NO_EARLY_EXPIRY, Promise.FRESH);
+  }
+
   private static void readAndClose(Peer peer, long zxid) {
     int xid = peer.send(Step.read(OpCode.GET_CHILDREN2, "/n", false));
     peer.answer(xid, zxid, new GetChildren2Response(List.of(), stat(1, 1, 0)));

@@ -6,6 +6,7 @@ import static io.signalbox.history.check.Promise.EVENT_FIRST;
 import static io.signalbox.history.check.Promise.ORDERED;
 import static io.signalbox.history.check.Promise.RESUMABLE;
 import static io.signalbox.protocol.EventType.CREATED;
+import static io.signalbox.protocol.EventType.DATA_CHANGED;
 import static io.signalbox.protocol.EventType.DELETED;
 
 import io.signalbox.history.Script.Peer;
@@ -235,6 +236,38 @@ class WatchPromisesTest {
         (script, lie) -> askWithoutAList(script, lie ? ClientKind.JAVA : ClientKind.GO, 4, 1));
     assertCaught(
         RESUMABLE, (script, lie) -> askWithoutAList(script, ClientKind.GO, 4, lie ? 2 : 1));
+  }
+
+  @Test
+  void andNotJustBefore() {
+    assertCaught(
+        RESUMABLE,
+        (script, lie) -> {
+          Peer watcher = heardThenReconnected(script, ClientKind.GO);
+          script.pass(Duration.ofMillis(lie ? 3_900 : 4_000));
+          watcher.hears(CREATED, "/n", 2);
+        });
+  }
+
+  @Test
+  void aRemovedPersistentWatchMayThenFireOnceForEachChangeAndInOrder() {
+    assertCaught(ORDERED, (script, lie) -> fireARemovedWatch(script, 3, lie ? 3 : 4));
+    assertCaught(ORDERED, (script, lie) -> fireARemovedWatch(script, lie ? 4 : 3, lie ? 3 : 4));
+  }
+
+  private static void fireARemovedWatch(Script script, long firstZxid, long secondZxid) {
+    Peer watcher = script.open(ClientKind.GO);
+    PersistentWatch watch = new PersistentWatch("/n", false);
+    watcher.create("/n", "a", 1);
+    watcher.answer(watcher.send(Step.addWatch(watch)), 1);
+    watcher.answer(watcher.send(Step.removeWatch(watch)), 1);
+    Peer writer = script.open();
+    writer.write("/n", "b", stat(1, 3, 1));
+    writer.write("/n", "c", stat(1, 4, 2));
+    watcher.reconnect(1);
+    script.pass(Duration.ofSeconds(4));
+    watcher.hears(DATA_CHANGED, "/n", firstZxid);
+    watcher.hears(DATA_CHANGED, "/n", secondZxid);
   }
 
   private static void askWithoutAList(Script script, ClientKind kind, int seconds, int repeats) {

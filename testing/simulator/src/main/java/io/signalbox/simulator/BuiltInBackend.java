@@ -139,7 +139,8 @@ final class BuiltInBackend implements Backend {
                     .withRole(shape.zoneOf(address.host()), true)
                     .withCopies(shape.copies())
                     .withLoops(world.dice().from(1, 2), world.dice().from(1, 2))
-                    .withTuning(shape.storeTuning()));
+                    .withTuning(shape.storeTuning()),
+            () -> shape.storeNodes() >= 3 && resizing.isOver() && !isReplacingDisks());
     machines.add(machine);
     backups.put(machine, machine.disk.copy());
     return machine;

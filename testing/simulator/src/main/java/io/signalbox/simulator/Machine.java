@@ -57,6 +57,11 @@ abstract class Machine {
     return Episodes.reachOf(List.of(name));
   }
 
+  /** What it touches if it stops now. */
+  Reach reachOfAStop() {
+    return reach();
+  }
+
   final Loop newLoop() {
     return process.newLoop();
   }

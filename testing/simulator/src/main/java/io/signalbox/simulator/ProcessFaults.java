@@ -28,7 +28,7 @@ record ProcessFaults(World world, Episodes episodes, Supplier<List<? extends Mac
     episodes.begin(
         kind,
         machine.name,
-        machine.reach(),
+        machine.reachOfAStop(),
         0,
         () -> {
           beforeStart.run();
@@ -106,7 +106,7 @@ record ProcessFaults(World world, Episodes episodes, Supplier<List<? extends Mac
     episodes.begin(
         "pause",
         machine.name,
-        machine.reach(),
+        machine.reachOfAStop(),
         machine instanceof ServerMachine ? 0 : Episodes.HOLDS_MESSAGES,
         () -> {
           machine.process().resume();

@@ -3,6 +3,7 @@ package io.signalbox.simulator;
 import io.signalbox.fakes.InterceptedNetwork;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.fakes.SimulatedMarks;
+import io.signalbox.history.Reach;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.HeapMemory;
 import io.signalbox.store.StoreNode;
@@ -11,12 +12,14 @@ import io.signalbox.store.protocol.Message;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** A node of the built-in store, and its disk. */
 final class StoreMachine extends Machine {
   private final Address address;
   private final Supplier<StoreSettings> settings;
+  private final BooleanSupplier isDispensable;
   private final SimulatedMarks marks = new SimulatedMarks();
   private StoreNode node;
 
@@ -31,10 +34,15 @@ final class StoreMachine extends Machine {
   /** What to do when its disk, which has been set to fail, stops it in the middle of a step. */
   Runnable onDiskFailure;
 
-  StoreMachine(World world, Address address, Supplier<StoreSettings> settings) {
+  StoreMachine(
+      World world,
+      Address address,
+      Supplier<StoreSettings> settings,
+      BooleanSupplier isDispensable) {
     super(world, address.host());
     this.address = address;
     this.settings = settings;
+    this.isDispensable = isDispensable;
     this.disk = new SimulatedDisk(world.dice().random());
   }
 
@@ -45,6 +53,11 @@ final class StoreMachine extends Machine {
   /** That of its latest start. */
   StoreNode node() {
     return node;
+  }
+
+  @Override
+  Reach reachOfAStop() {
+    return isDispensable.getAsBoolean() ? Reach.ONE_STORE_NODE : reach();
   }
 
   @Override

@@ -46,9 +46,17 @@ public final class Checker implements Consumer<Entry> {
   public Verdict verdict() {
     Timeline timeline = new Timeline(transcript);
     Excuses excuses = new Excuses(transcript);
+    Lifetimes lifetimes = new Lifetimes(transcript, timeline, excuses, verdict);
+    RealTime realTime = new RealTime(transcript, timeline, verdict);
+    transcript.sessions().forEach(lifetimes::check);
+    transcript.connections().forEach(new Pongs(verdict)::check);
+    transcript.calls.forEach(realTime::checkFresh);
+    new Service(transcript, excuses, verdict).check();
+    new Locks(transcript, verdict).check();
+
+    verdict.turnToTheTree();
     Writes writes = new Writes(transcript, timeline, verdict);
     Tree tree = new Tree(transcript, writes, verdict);
-    Lifetimes lifetimes = new Lifetimes(transcript, timeline, excuses, verdict);
     Causes causes = new Causes(tree.doubts, lifetimes, verdict);
     for (Node node : tree.nodes()) {
       new Replay(node, tree.doubts, causes, lifetimes, verdict).run();
@@ -61,13 +69,9 @@ public final class Checker implements Consumer<Entry> {
     Guards guards = new Guards(transcript, tree, timeline, verdict);
     for (Session session : transcript.sessions()) {
       new Deliveries(session, tree, guards, timeline, excuses, verdict).check();
-      lifetimes.check(session);
     }
     transcript.connections().forEach(new Gaps(transcript, tree, writes, guards, verdict)::check);
-    transcript.connections().forEach(new Pongs(verdict)::check);
-    new RealTime(transcript, timeline, verdict).check();
-    new Service(transcript, excuses, verdict).check();
-    new Locks(transcript, verdict).check();
+    realTime.checkRecovery();
     guards.check();
     return verdict;
   }

@@ -61,7 +61,7 @@ final class Connection {
     if (!opened.kind().listsLate() || handshake.getSessionId() == 0) {
       return false;
     }
-    double patienceNanos = Pongs.CLOCK_TOLERANCE * session.timeoutNanos;
+    long patienceNanos = session.timeoutNanos;
     long sinceNanos = handshakeNanos;
     for (Call call : calls) {
       if (call.request.watches() != null) {

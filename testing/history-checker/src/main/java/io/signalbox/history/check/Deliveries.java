@@ -243,8 +243,8 @@ final class Deliveries {
   }
 
   /**
-   * A persistent watch's repeats are in order too. None may be of an event that the client has
-   * shown that it had, by the zxid in its handshake.
+   * Repeats are in order too. None may be of an event that the client has shown that it had, by the
+   * zxid in its handshake.
    */
   private void onRepeat(Notice notice) {
     long zxid = notice.event().zxid();
@@ -265,6 +265,8 @@ final class Deliveries {
         Watch.firedBy(notice.event()).stream().filter(strays::containsKey).findAny().orElse(null);
     if (isForced(notice)) {
       verdict.count("spent watches fired again for want of a list");
+      persistent.checkHasACause(notice);
+      onRepeat(notice);
     } else if (isRepeat || (stray == null && !notice.event().path().equals("/"))) {
       report(
           resumed ? Promise.RESUMABLE : Promise.EVENT_FIRST,

@@ -2,12 +2,15 @@ package io.signalbox.history.check;
 
 import io.signalbox.history.Entry;
 import io.signalbox.history.Reach;
+import io.signalbox.history.check.Spans.Span;
 import io.signalbox.history.check.Transcript.Fault;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * All the time that the checker does not hold against the cluster, and why.
@@ -23,8 +26,8 @@ final class Excuses {
   /** A cleanup is promised for commits of up to this long. */
   private static final long SLOW_COMMIT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** What a session may age at either end of an outage, before servers can know of it. */
-  private static final long OUTAGE_EDGE_NANOS = Duration.ofMillis(750).toNanos();
+  /** An outage stays on record for this long after its end, while its last failures arrive. */
+  private static final long AFTERMATH_NANOS = Duration.ofMillis(500).toNanos();
 
   /** For nodes to find each other and to elect leaders, once a fault has been undone. */
   private static final long RECOVERY_NANOS = Duration.ofSeconds(3).toNanos();
@@ -136,8 +139,8 @@ final class Excuses {
   long outageNanos(long fromNanos, long toNanos) {
     long nanos = 0;
     for (Fault outage : outages) {
-      long firstNanos = Math.max(fromNanos, outage.began.nanos() + OUTAGE_EDGE_NANOS);
-      nanos += Math.max(0, Math.min(toNanos, outage.endNanos - OUTAGE_EDGE_NANOS) - firstNanos);
+      long firstNanos = Math.max(fromNanos, outage.began.nanos());
+      nanos += Math.max(0, Math.min(toNanos, outage.endNanos - AFTERMATH_NANOS) - firstNanos);
     }
     return nanos;
   }
@@ -150,24 +153,41 @@ final class Excuses {
 
   private Spans during(Predicate<Entry.FaultBegan> matters) {
     return Spans.of(
-        transcript.faults.stream().filter(fault -> matters.test(fault.began)).map(Fault::span));
+        transcript.faults.stream().filter(fault -> matters.test(fault.began)).flatMap(this::harm));
   }
 
   private Spans under(Predicate<Entry.FaultBegan> matters) {
     return Spans.of(
         transcript.faults.stream()
             .filter(fault -> matters.test(fault.began))
-            .map(fault -> fault.span().prolonged(recoveryNanos(fault))));
+            .flatMap(fault -> harm(fault).map(span -> withRecovery(fault, span))));
   }
 
-  private long recoveryNanos(Fault fault) {
+  /** A store that keeps its majority is held up only as the node goes, and as it comes back. */
+  private Stream<Span> harm(Fault fault) {
+    return fault.began.reach().leavesAMajority() && !meetsAnotherOfTheStore(fault)
+        ? LongStream.of(fault.began.nanos(), fault.endNanos - 1)
+            .mapToObj(nanos -> new Span(nanos, nanos + 1))
+        : Stream.of(fault.span());
+  }
+
+  private boolean meetsAnotherOfTheStore(Fault fault) {
+    return Spans.of(
+            transcript.faults.stream()
+                .filter(other -> other != fault && other.began.reach().store())
+                .map(other -> withRecovery(other, other.span())))
+        .meet(fault.began.nanos(), fault.endNanos);
+  }
+
+  private Span withRecovery(Fault fault, Span span) {
     long syncNanos =
         transcript.faults.stream()
-            .filter(other -> other.began.nanos() - RECOVERY_NANOS < fault.endNanos)
-            .filter(other -> fault.endNanos < other.endNanos)
+            .filter(other -> other.began.nanos() - RECOVERY_NANOS < span.toNanos())
+            .filter(other -> span.toNanos() < other.endNanos)
             .mapToLong(other -> other.began.reach().syncNanos())
             .max()
             .orElse(0);
-    return RECOVERY_NANOS + (fault.began.reach().store() ? RECOVERY_SYNCS * syncNanos : 0);
+    return span.prolonged(
+        RECOVERY_NANOS + (fault.began.reach().store() ? RECOVERY_SYNCS * syncNanos : 0));
   }
 }

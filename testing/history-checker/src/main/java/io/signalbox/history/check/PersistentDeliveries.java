@@ -39,12 +39,18 @@ final class PersistentDeliveries {
 
   /** Takes an event that it {@link #wants}, and tells whether an earlier connection had it. */
   boolean onEvent(Notice notice) {
+    boolean isRepeat = checkHasACause(notice);
+    verdict.count(
+        isRepeat ? "events repeated to persistent watches" : "events for persistent watches");
+    return isRepeat;
+  }
+
+  /** A change explains one event on each connection. Tells whether an earlier one had it. */
+  boolean checkHasACause(Notice notice) {
     Event event = notice.event();
     Heard before = heardOf(event.type(), event.path()).get(event.zxid());
     Heard now = Heard.after(before, notice.connection());
     heardOf(event.type(), event.path()).put(event.zxid(), now);
-    verdict.count(
-        now.isRepeat() ? "events repeated to persistent watches" : "events for persistent watches");
 
     List<Change> causes = tree.changesBehind(event);
     if (causes.isEmpty()) {

@@ -11,7 +11,7 @@ import java.util.SequencedSet;
  */
 final class Pongs {
   /** A server's clock may run faster than the recorder's. */
-  static final double CLOCK_TOLERANCE = 0.9;
+  private static final double CLOCK_TOLERANCE = 0.9;
 
   private final Verdict verdict;
 

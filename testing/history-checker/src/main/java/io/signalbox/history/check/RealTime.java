@@ -19,15 +19,8 @@ final class RealTime {
     this.verdict = verdict;
   }
 
-  void check() {
-    transcript.calls.forEach(this::checkFresh);
-    if (transcript.calmNanos != Session.NEVER) {
-      checkRecovery();
-    }
-  }
-
   /** That the answer is right for its zxid is for {@link Replay} to check. */
-  private void checkFresh(Call call) {
+  void checkFresh(Call call) {
     boolean isRead = !call.request.isWrite() && !call.request.steps().isEmpty();
     if (isRead && timeline.isUnderFault(call.sentNanos)) {
       verdict.exercised(Promise.FRESH);
@@ -44,8 +37,11 @@ final class RealTime {
     }
   }
 
-  private void checkRecovery() {
+  void checkRecovery() {
     long calmNanos = transcript.calmNanos;
+    if (calmNanos == Session.NEVER) {
+      return;
+    }
     Map<Integer, Long> servedNanos = new TreeMap<>();
     for (Connection connection : transcript.connections()) {
       int client = connection.opened.client();

@@ -7,7 +7,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -16,13 +15,11 @@ public final class Verdict {
   /** One defect often shows thousands of times, and its first few showings tell the most. */
   private static final int SHOWN_PER_PROMISE = 8;
 
-  /** These are judged by the clients' own frames, and not by what the tree must have been. */
-  private static final Set<Promise> NEED_NO_TREE = Set.of(Promise.LOCK_EXCLUSION, Promise.SERVICE);
-
   private final List<Violation> violations = new ArrayList<>();
   private final Map<Promise, Long> cases = new EnumMap<>(Promise.class);
   private final Map<String, Long> situations = new TreeMap<>();
 
+  private List<Promise> brokenWhateverTheTree = List.of();
   private boolean abstains;
 
   Verdict() {}
@@ -53,7 +50,7 @@ public final class Verdict {
   }
 
   private boolean isUndecided(Promise promise) {
-    return abstains && !NEED_NO_TREE.contains(promise);
+    return abstains && !brokenWhateverTheTree.contains(promise);
   }
 
   /** The promises that the run never put to the test. They have not passed. */
@@ -86,6 +83,11 @@ public final class Verdict {
     table.append('\n');
     situations.forEach((name, count) -> table.append(line("%,42d %s", count, name)));
     return table.append(evidence).toString().stripTrailing();
+  }
+
+  /** All that has been found so far rests on the clients' own frames, and not on the tree. */
+  void turnToTheTree() {
+    brokenWhateverTheTree = suspected().toList();
   }
 
   void violated(Promise promise, long nanos, String evidence) {

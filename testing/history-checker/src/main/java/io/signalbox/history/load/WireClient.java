@@ -304,27 +304,24 @@ public final class WireClient implements Client {
     void begin() {
       Deque<Request> pieces = watchListPieces();
       if (kind.listsLate()) {
-        boolean stalls = !pieces.isEmpty() && random.nextInt(LISTS_PER_STALL) == 0;
-        // Either the queue that also holds the pings is slow, or only Go's goroutine for the list.
-        arePingsBehindList = stalls && (kind == ClientKind.NODE || random.nextBoolean());
-        int stallMillis = (int) timeout.toMillis() * (arePingsBehindList ? 3 : 1) / 2;
-        sendAmongOtherRequests(pieces, stalls ? stallMillis : MAX_LIST_DELAY_MILLIS);
+        sendAmongOtherRequests(pieces);
       } else {
         pieces.forEach(piece -> send(Frame.SET_WATCHES_XID, piece, _ -> {}));
       }
       owner.onConnected();
     }
 
-    private void sendAmongOtherRequests(Deque<Request> pieces, int maxDelayMillis) {
+    private void sendAmongOtherRequests(Deque<Request> pieces) {
+      boolean stalls = !pieces.isEmpty() && random.nextInt(LISTS_PER_STALL) == 0;
+      // Either the queue that also holds the pings is slow, or only Go's goroutine for the list.
+      arePingsBehindList = stalls && (kind == ClientKind.NODE || random.nextBoolean());
+      int stallMillis = (int) timeout.toMillis() * (arePingsBehindList ? 3 : 1) / 2;
       loop.schedule(
-          Duration.ofMillis(random.nextInt(maxDelayMillis)),
+          Duration.ofMillis(random.nextInt(stalls ? stallMillis : MAX_LIST_DELAY_MILLIS)),
           () -> {
             if (attempt == this && !pieces.isEmpty()) {
               arePingsBehindList = false;
-              send(
-                  nextXid++,
-                  pieces.remove(),
-                  _ -> sendAmongOtherRequests(pieces, MAX_LIST_DELAY_MILLIS));
+              send(nextXid++, pieces.remove(), _ -> sendAmongOtherRequests(pieces));
             }
           });
     }
