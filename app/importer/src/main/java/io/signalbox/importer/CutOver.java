@@ -20,7 +20,10 @@ final class CutOver implements AutoCloseable {
   /** What the operator writes in the file to overrule the signs that ZooKeeper still runs. */
   static final String FORCE = "force";
 
-  private final Path file;
+  /** The same for a tree whose number of nodes is not ZooKeeper's. */
+private static final String INCOMPLETE = "incomplete";
+
+private final Path file;
   private final DataFiles files;
   private final Membership membership;
   private final List<InetSocketAddress> clientAddresses;
@@ -55,16 +58,16 @@ final class CutOver implements AutoCloseable {
   }
 
   /** Begins to watch the ensemble, or goes on with its latest members. */
-  void watch(EnsembleConfig node) throws IOException {
+  void watch(EnsembleConfig node, NodeCounts counts) throws IOException {
     EnsembleConfig ensemble = membership.current(node);
     knowsMembers = ensemble.isCertain();
     if (watch.isPresent()) {
-      watch.get().update(ensemble);
+      watch.get().update(ensemble); watch.get().takeAnswer().ifPresent(counts::onAnswer);
     } else if (files.epoch() > 0 && !ensemble.hasOneVoter()) {
       watch = Optional.of(new EnsembleWatch(ensemble, files.memberId(), clientAddresses));
     } else {
       for (Optional<Probes.Status> status : Probes.each(clientAddresses, Probes::srvr)) {
-        loneZxid = Math.max(loneZxid, status.map(Probes.Status::zxid).orElse(0L));
+        loneZxid = Math.max(loneZxid, status.map(Probes.Status::zxid).orElse(0L)); status.ifPresent(counts::onAnswer);
       }
     }
   }
@@ -82,7 +85,7 @@ final class CutOver implements AutoCloseable {
     if (words().contains(FORCE)) {
       return Optional.empty();
     }
-    return LocalServer.findSign(files).or(() -> findRunningMember(membership.current(node)));
+    return LocalServer.findSign(files).or(() -> membership.current(node).signOfLife(Probes::port)).or(this::findServing);
   }
 
   /**
@@ -113,7 +116,13 @@ final class CutOver implements AutoCloseable {
     }
   }
 
-  @Override
+  void requireSameNodes(NodeCounts counts) {
+ if (counts.mismatch().orElse(null) instanceof String mismatch && !words().contains(INCOMPLETE)) {
+  throw new CommandFailure("not cutting over, and the store is not served: %s. Find it, or follow another member, or accept that by writing '%s' in %s".formatted(mismatch, INCOMPLETE, file));
+ }
+}
+
+@Override
   public void close() {
     watch.ifPresent(EnsembleWatch::close);
   }
@@ -123,14 +132,8 @@ final class CutOver implements AutoCloseable {
     return List.of(text.toLowerCase(Locale.ROOT).split("[\\s\\h\\uFEFF:\"']+"));
   }
 
-  /** A member that cannot be reached is taken to be down, as the operator says. */
-  private static Optional<String> findRunningMember(EnsembleConfig ensemble) {
-    List<InetSocketAddress> members = ensemble.electionAddresses();
-    int running = Probes.each(members, Probes::port).indexOf(Probes.Port.OPEN);
-    return running < 0
-        ? Optional.empty()
-        : Optional.of(
-            "a member of the ensemble listens on %s:%d"
-                .formatted(members.get(running).getHostString(), members.get(running).getPort()));
-  }
+private Optional<String> findServing() {
+ return Probes.each(clientAddresses, Probes::srvr).stream().flatMap(Optional::stream).findAny()
+   .map(it -> "a ZooKeeper serves on %s:%d".formatted(it.address().getHostString(), it.address().getPort()));
+}
 }

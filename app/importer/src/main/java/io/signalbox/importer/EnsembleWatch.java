@@ -1,5 +1,6 @@
 package io.signalbox.importer;
 
+import java.util.concurrent.atomic.AtomicReference;
 import io.signalbox.importer.EnsembleConfig.Member;
 import io.signalbox.importer.LocalProcesses.Listener;
 import io.signalbox.importer.Probes.Port;
@@ -41,6 +42,7 @@ final class EnsembleWatch implements AutoCloseable {
   private volatile List<Listener> local = List.of();
 
   private int localThreads;
+private final AtomicReference<Optional<Status>> untaken = new AtomicReference<>(Optional.empty());
 
   /** The one that led when it was last asked. */
   private List<InetSocketAddress> leader = List.of();
@@ -68,7 +70,10 @@ final class EnsembleWatch implements AutoCloseable {
     return lastWrite;
   }
 
-  /** For an ensemble that may have been reconfigured. */
+  /** The leader's last answer, if there has been one since the last call. */
+Optional<Status> takeAnswer() { return untaken.getAndSet(Optional.empty()); }
+
+/** For an ensemble that may have been reconfigured. */
   void update(EnsembleConfig latest) {
     config = latest;
   }
@@ -96,7 +101,7 @@ final class EnsembleWatch implements AutoCloseable {
             .filter(Status::leads)
             .max(Comparator.comparingLong(Status::zxid));
     leader = answer.stream().map(Status::address).toList();
-    if (answer.isPresent()) {
+    if (answer.isPresent()) { untaken.set(answer);
       lastWrite.onLeader(answer.get().zxid(), askedNanos);
     } else if (lastWrite.hasLeader()) {
       lastWrite.onLeaderLost(askedNanos, mayOthersHaveQuorum(), time.nanos());

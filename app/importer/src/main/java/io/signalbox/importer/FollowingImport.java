@@ -57,7 +57,7 @@ final class FollowingImport {
 
   /** Returns what the store holds, once it serves. */
   Inventory run() throws IOException, HistoryChanged, InterruptedException {
-    cutOver.watch(data.ensemble());
+    cutOver.watch(data.ensemble(), data.counts());
     Inventory inventory = fill();
     untroubledNanos = System.nanoTime();
     while (true) {
@@ -72,11 +72,11 @@ final class FollowingImport {
       } else {
         Thread.sleep(IDLE_PAUSE);
       }
-      cutOver.watch(data.ensemble());
-      cutOver.lastWrite().filter(_ -> caughtUp).ifPresent(last -> advise(last, known, committed));
+      cutOver.watch(data.ensemble(), data.counts());
+      if (data.counts().mismatch().orElse(null) instanceof String mismatch) { advise("Do not cut over: " + mismatch); } else { cutOver.lastWrite().filter(_ -> caughtUp).ifPresent(last -> advise(last, known, committed)); }
     }
     data.requireNothingLeft();
-    cutOver.requireEveryWrite(data.zxid());
+    cutOver.requireEveryWrite(data.zxid()); cutOver.requireSameNodes(data.counts());
     target.await(load()::open);
     return inventory;
   }
@@ -154,7 +154,9 @@ final class FollowingImport {
         && !lastWrite.mayHaveBeenMissed()) {
       next = "The other members could commit without this one. Stop some before the cut-over";
     }
-    if (!next.equals(advice)) {
+    advise(next); }
+
+private void advise(String next) { if (!next.equals(advice)) {
       advice = next;
       report.say(advice);
     }
@@ -168,7 +170,7 @@ final class FollowingImport {
     objection = cutOver.objection(data.ensemble());
     if (objection.isPresent() && !objection.equals(earlier)) {
       report.say(
-          "Not cutting over yet: %s. If that is not ZooKeeper, write '%s' in %s"
+          "Not cutting over yet: %s. If ZooKeeper has surely stopped, write '%s' in %s"
               .formatted(objection.get(), CutOver.FORCE, cutOver.file()));
     }
     return objection.isEmpty();

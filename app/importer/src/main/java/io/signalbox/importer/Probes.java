@@ -24,7 +24,7 @@ final class Probes {
   /** A server of ours may have taken the address over, and answers in the same form. */
   private static final Pattern SRVR =
       Pattern.compile(
-          "(?s)Zookeeper version: (?![^\\n]*signalbox).*\nZxid: 0x(\\w+)\nMode: (\\w+)");
+          "(?s)Zookeeper version: (?![^\\n]*signalbox).*\nZxid: 0x(\\w+)\nMode: (\\w+)(?:\nNode count: (\\d+))?");
 
   enum Port {
     OPEN,
@@ -33,8 +33,13 @@ final class Probes {
     UNREACHABLE
   }
 
-  /** What a ZooKeeper that serves says of itself. */
-  record Status(InetSocketAddress address, boolean leads, long zxid) {}
+  /**
+ * What a ZooKeeper that serves says of itself.
+ *
+ * @param nodes counted just after the zxid was read, or zero if it does not say
+ * @param knowsConfigNode as it does from 3.5 on
+ */
+record Status(InetSocketAddress address, boolean leads, long zxid, int nodes, boolean knowsConfigNode) {}
 
   private Probes() {}
 
@@ -67,7 +72,7 @@ final class Probes {
               new Status(
                   address,
                   List.of("leader", "standalone").contains(found.group(2)),
-                  Long.parseLong(found.group(1), 16)))
+                  Long.parseLong(found.group(1), 16), found.group(3) == null ? 0 : Integer.parseInt(found.group(3)), !found.group().startsWith("Zookeeper version: 3.4.")))
           : Optional.empty();
     } catch (IOException | NumberFormatException _) {
       return Optional.empty();

@@ -38,7 +38,7 @@ final class Replay implements Closeable {
   private final DataFiles files;
   private final boolean mayBeIncomplete;
   private final long epoch;
-  private final TransactionLog log;
+  private final TransactionLog log; private final NodeCounts counts;
   private long zxid;
 
   /** Loads the newest sound snapshot, and applies all of the log that there is. */
@@ -57,7 +57,8 @@ final class Replay implements Closeable {
     zxid = Math.max(0, snapshot.zxid);
     // A member that was sent a snapshot has no log of the writes in it.
     Map<Long, Path> notInLog = new TreeMap<>(snapshots.tailMap(zxid, false));
-    if (tree.getNode(ZooDefs.CONFIG_NODE) == null) {
+    counts = new NodeCounts(snapshot.zxid < 0 || tree.getNode(ZooDefs.CONFIG_NODE) == null);
+if (tree.getNode(ZooDefs.CONFIG_NODE) == null) {
       tree.addConfigNode();
     }
     if (zxid > 0 && tree.snapshotDigest().isEmpty()) {
@@ -87,7 +88,7 @@ final class Replay implements Closeable {
             gap -> require(false, gap + ", or at a later election: what follows does not fit"));
     require(transactions > 0 || snapshot.zxid >= 0, "no file holds anything");
     // A new leader shows clients the start of its epoch before it has logged anything.
-    zxid = Math.max(zxid, ZxidUtils.makeZxid(epoch, 0));
+    zxid = Math.max(zxid, ZxidUtils.makeZxid(epoch, 0)); counts.onReplayed(zxid, tree.getNodeCount());
     for (Path skipped : notInLog.values()) {
       require(false, skipped + " is damaged, and the log does not have its writes");
     }
@@ -106,7 +107,9 @@ final class Replay implements Closeable {
     return tree;
   }
 
-  /** The live sessions. */
+  NodeCounts counts() { return counts; }
+
+/** The live sessions. */
   Map<Long, Integer> timeoutsMillis() {
     return timeoutsMillis;
   }
@@ -192,7 +195,7 @@ final class Replay implements Closeable {
     } else if (header.getType() == OpCode.closeSession) {
       timeoutsMillis.remove(header.getClientId());
     }
-    zxid = header.getZxid();
+    zxid = header.getZxid(); counts.onReplayed(zxid, tree.getNodeCount());
   }
 
   private String gapBefore(long next) {

@@ -1,5 +1,6 @@
 package io.signalbox.importer;
 
+import io.signalbox.importer.Probes.Port;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,4 +61,12 @@ class EnsembleConfigTest {
     assertThat(node.hasOneVoter()).isFalse();
     assertThat(node.mayBeQuorum(0)).isTrue();
   }
+
+@Test
+void membersThatAreOutOfReachHoldUpACutOverIfTheyAreAQuorum() {
+ var three = new EnsembleConfig("server.1=a:1:2\nserver.2=b:1:2\nserver.3=c:1:2", true);
+
+ assertThat(three.signOfLife(it -> it.getHostString().equals("a") ? Port.CLOSED : Port.UNREACHABLE)).get().asString().contains("[2, 3] are out of reach");
+ assertThat(three.signOfLife(it -> it.getHostString().equals("a") ? Port.UNREACHABLE : Port.CLOSED)).isEmpty();
+}
 }
