@@ -21,9 +21,9 @@ final class CutOver implements AutoCloseable {
   static final String FORCE = "force";
 
   /** The same for a tree whose number of nodes is not ZooKeeper's. */
-private static final String INCOMPLETE = "incomplete";
+  private static final String INCOMPLETE = "incomplete";
 
-private final Path file;
+  private final Path file;
   private final DataFiles files;
   private final Membership membership;
   private final List<InetSocketAddress> clientAddresses;
@@ -62,12 +62,14 @@ private final Path file;
     EnsembleConfig ensemble = membership.current(node);
     knowsMembers = ensemble.isCertain();
     if (watch.isPresent()) {
-      watch.get().update(ensemble); watch.get().takeAnswer().ifPresent(counts::onAnswer);
+      watch.get().update(ensemble);
+      watch.get().takeAnswer().ifPresent(counts::onAnswer);
     } else if (files.epoch() > 0 && !ensemble.hasOneVoter()) {
       watch = Optional.of(new EnsembleWatch(ensemble, files.memberId(), clientAddresses));
     } else {
       for (Optional<Probes.Status> status : Probes.each(clientAddresses, Probes::srvr)) {
-        loneZxid = Math.max(loneZxid, status.map(Probes.Status::zxid).orElse(0L)); status.ifPresent(counts::onAnswer);
+        loneZxid = Math.max(loneZxid, status.map(Probes.Status::zxid).orElse(0L));
+        status.ifPresent(counts::onAnswer);
       }
     }
   }
@@ -85,7 +87,9 @@ private final Path file;
     if (words().contains(FORCE)) {
       return Optional.empty();
     }
-    return LocalServer.findSign(files).or(() -> membership.current(node).signOfLife(Probes::port)).or(this::findServing);
+    return LocalServer.findSign(files)
+        .or(() -> membership.current(node).signOfLife(Probes::port))
+        .or(this::findServing);
   }
 
   /**
@@ -117,12 +121,15 @@ private final Path file;
   }
 
   void requireSameNodes(NodeCounts counts) {
- if (counts.mismatch().orElse(null) instanceof String mismatch && !words().contains(INCOMPLETE)) {
-  throw new CommandFailure("not cutting over, and the store is not served: %s. Find it, or follow another member, or accept that by writing '%s' in %s".formatted(mismatch, INCOMPLETE, file));
- }
-}
+    if (counts.mismatch().orElse(null) instanceof String mismatch
+        && !words().contains(INCOMPLETE)) {
+      throw new CommandFailure(
+          "not cutting over, and the store is not served: %s. Find it, or follow another member, or accept that by writing '%s' in %s"
+              .formatted(mismatch, INCOMPLETE, file));
+    }
+  }
 
-@Override
+  @Override
   public void close() {
     watch.ifPresent(EnsembleWatch::close);
   }
@@ -132,8 +139,13 @@ private final Path file;
     return List.of(text.toLowerCase(Locale.ROOT).split("[\\s\\h\\uFEFF:\"']+"));
   }
 
-private Optional<String> findServing() {
- return Probes.each(clientAddresses, Probes::srvr).stream().flatMap(Optional::stream).findAny()
-   .map(it -> "a ZooKeeper serves on %s:%d".formatted(it.address().getHostString(), it.address().getPort()));
-}
+  private Optional<String> findServing() {
+    return Probes.each(clientAddresses, Probes::srvr).stream()
+        .flatMap(Optional::stream)
+        .findAny()
+        .map(
+            it ->
+                "a ZooKeeper serves on %s:%d"
+                    .formatted(it.address().getHostString(), it.address().getPort()));
+  }
 }

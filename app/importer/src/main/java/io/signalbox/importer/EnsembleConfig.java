@@ -1,15 +1,15 @@
 package io.signalbox.importer;
 
-import java.util.function.Function;
-import io.signalbox.importer.Probes.Port;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.signalbox.importer.Probes.Port;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -86,20 +86,30 @@ record EnsembleConfig(String text, boolean isCertain) {
   }
 
   /** Why the ensemble may still serve, going by what its election ports answer. */
-Optional<String> signOfLife(Function<InetSocketAddress, Port> probe) {
- List<InetSocketAddress> addresses = electionAddresses();
- List<Port> ports = Probes.each(addresses, probe);
- if (ports.contains(Port.OPEN)) {
-  InetSocketAddress running = addresses.get(ports.indexOf(Port.OPEN));
-  return Optional.of("a member of the ensemble listens on %s:%d".formatted(running.getHostString(), running.getPort()));
- }
- List<Long> unseen = voters().filter(member -> member.electionAddresses.stream().noneMatch(it -> ports.get(addresses.indexOf(it)) == Port.CLOSED)).map(Member::id).toList();
- return !unseen.isEmpty() && mayBeQuorum(unseen.size())
-   ? Optional.of("the members %s are out of reach, and could serve without the others".formatted(unseen))
-   : Optional.empty();
-}
+  Optional<String> signOfLife(Function<InetSocketAddress, Port> probe) {
+    List<InetSocketAddress> addresses = electionAddresses();
+    List<Port> ports = Probes.each(addresses, probe);
+    if (ports.contains(Port.OPEN)) {
+      InetSocketAddress running = addresses.get(ports.indexOf(Port.OPEN));
+      return Optional.of(
+          "a member of the ensemble listens on %s:%d"
+              .formatted(running.getHostString(), running.getPort()));
+    }
+    List<Long> unseen =
+        voters()
+            .filter(
+                member ->
+                    member.electionAddresses.stream()
+                        .noneMatch(it -> ports.get(addresses.indexOf(it)) == Port.CLOSED))
+            .map(Member::id)
+            .toList();
+    return !unseen.isEmpty() && mayBeQuorum(unseen.size())
+        ? Optional.of(
+            "the members %s are out of reach, and could serve without the others".formatted(unseen))
+        : Optional.empty();
+  }
 
-/** All that decides who makes a quorum. */
+  /** All that decides who makes a quorum. */
   private Set<String> roles() {
     return Stream.concat(
             members().stream().map(it -> it.id + " " + it.votes + " " + it.electionAddresses),

@@ -1,6 +1,5 @@
 package io.signalbox.importer;
 
-import java.util.concurrent.atomic.AtomicReference;
 import io.signalbox.importer.EnsembleConfig.Member;
 import io.signalbox.importer.LocalProcesses.Listener;
 import io.signalbox.importer.Probes.Port;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
 /**
@@ -42,7 +42,7 @@ final class EnsembleWatch implements AutoCloseable {
   private volatile List<Listener> local = List.of();
 
   private int localThreads;
-private final AtomicReference<Optional<Status>> untaken = new AtomicReference<>(Optional.empty());
+  private final AtomicReference<Optional<Status>> untaken = new AtomicReference<>(Optional.empty());
 
   /** The one that led when it was last asked. */
   private List<InetSocketAddress> leader = List.of();
@@ -71,9 +71,11 @@ private final AtomicReference<Optional<Status>> untaken = new AtomicReference<>(
   }
 
   /** The leader's last answer, if there has been one since the last call. */
-Optional<Status> takeAnswer() { return untaken.getAndSet(Optional.empty()); }
+  Optional<Status> takeAnswer() {
+    return untaken.getAndSet(Optional.empty());
+  }
 
-/** For an ensemble that may have been reconfigured. */
+  /** For an ensemble that may have been reconfigured. */
   void update(EnsembleConfig latest) {
     config = latest;
   }
@@ -101,7 +103,8 @@ Optional<Status> takeAnswer() { return untaken.getAndSet(Optional.empty()); }
             .filter(Status::leads)
             .max(Comparator.comparingLong(Status::zxid));
     leader = answer.stream().map(Status::address).toList();
-    if (answer.isPresent()) { untaken.set(answer);
+    if (answer.isPresent()) {
+      untaken.set(answer);
       lastWrite.onLeader(answer.get().zxid(), askedNanos);
     } else if (lastWrite.hasLeader()) {
       lastWrite.onLeaderLost(askedNanos, mayOthersHaveQuorum(), time.nanos());

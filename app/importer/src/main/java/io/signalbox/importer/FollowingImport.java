@@ -73,10 +73,15 @@ final class FollowingImport {
         Thread.sleep(IDLE_PAUSE);
       }
       cutOver.watch(data.ensemble(), data.counts());
-      if (data.counts().mismatch().orElse(null) instanceof String mismatch) { advise("Do not cut over: " + mismatch); } else { cutOver.lastWrite().filter(_ -> caughtUp).ifPresent(last -> advise(last, known, committed)); }
+      if (data.counts().mismatch().orElse(null) instanceof String mismatch) {
+        advise("Do not cut over: " + mismatch);
+      } else {
+        cutOver.lastWrite().filter(_ -> caughtUp).ifPresent(last -> advise(last, known, committed));
+      }
     }
     data.requireNothingLeft();
-    cutOver.requireEveryWrite(data.zxid()); cutOver.requireSameNodes(data.counts());
+    cutOver.requireEveryWrite(data.zxid());
+    cutOver.requireSameNodes(data.counts());
     target.await(load()::open);
     return inventory;
   }
@@ -154,9 +159,11 @@ final class FollowingImport {
         && !lastWrite.mayHaveBeenMissed()) {
       next = "The other members could commit without this one. Stop some before the cut-over";
     }
-    advise(next); }
+    advise(next);
+  }
 
-private void advise(String next) { if (!next.equals(advice)) {
+  private void advise(String next) {
+    if (!next.equals(advice)) {
       advice = next;
       report.say(advice);
     }

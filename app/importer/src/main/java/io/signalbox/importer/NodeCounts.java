@@ -11,8 +11,8 @@ import java.util.Optional;
  * zxids. That shows a missing log which {@link EpochEnds} cannot, unless it created as many nodes
  * as it deleted.
  *
- * <p>ZooKeeper does not take its zxid and its count at one instant. So only a difference counts that
- * two thirds of the last answers have had.
+ * <p>ZooKeeper does not take its zxid and its count at one instant. So only a difference counts
+ * that two thirds of the last answers have had.
  */
 final class NodeCounts {
   /** More than a round of the import applies. */
@@ -53,9 +53,16 @@ final class NodeCounts {
 
   Optional<String> mismatch() {
     return differences.stream()
-        .filter(it -> it != 0 && Collections.frequency(differences, it) >= Math.max(FEWEST_ANSWERS, differences.size() * 2 / 3))
+        .filter(
+            it ->
+                it != 0
+                    && Collections.frequency(differences, it)
+                        >= Math.max(FEWEST_ANSWERS, differences.size() * 2 / 3))
         .findAny()
-        .map(it -> "ZooKeeper has %,d %s nodes than these files, so a log is missing".formatted(Math.abs(it), it > 0 ? "more" : "fewer"));
+        .map(
+            it ->
+                "ZooKeeper has %,d %s nodes than these files, so a log is missing"
+                    .formatted(Math.abs(it), it > 0 ? "more" : "fewer"));
   }
 
   private boolean compare(Status leader) {

@@ -34,12 +34,13 @@ final class Probes {
   }
 
   /**
- * What a ZooKeeper that serves says of itself.
- *
- * @param nodes counted just after the zxid was read, or zero if it does not say
- * @param knowsConfigNode as it does from 3.5 on
- */
-record Status(InetSocketAddress address, boolean leads, long zxid, int nodes, boolean knowsConfigNode) {}
+   * What a ZooKeeper that serves says of itself.
+   *
+   * @param nodes counted just after the zxid was read, or zero if it does not say
+   * @param knowsConfigNode as it does from 3.5 on
+   */
+  record Status(
+      InetSocketAddress address, boolean leads, long zxid, int nodes, boolean knowsConfigNode) {}
 
   private Probes() {}
 
@@ -72,7 +73,9 @@ record Status(InetSocketAddress address, boolean leads, long zxid, int nodes, bo
               new Status(
                   address,
                   List.of("leader", "standalone").contains(found.group(2)),
-                  Long.parseLong(found.group(1), 16), found.group(3) == null ? 0 : Integer.parseInt(found.group(3)), !found.group().startsWith("Zookeeper version: 3.4.")))
+                  Long.parseLong(found.group(1), 16),
+                  found.group(3) == null ? 0 : Integer.parseInt(found.group(3)),
+                  !found.group().startsWith("Zookeeper version: 3.4.")))
           : Optional.empty();
     } catch (IOException | NumberFormatException _) {
       return Optional.empty();

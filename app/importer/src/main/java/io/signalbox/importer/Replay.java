@@ -38,7 +38,8 @@ final class Replay implements Closeable {
   private final DataFiles files;
   private final boolean mayBeIncomplete;
   private final long epoch;
-  private final TransactionLog log; private final NodeCounts counts;
+  private final TransactionLog log;
+  private final NodeCounts counts;
   private long zxid;
 
   /** Loads the newest sound snapshot, and applies all of the log that there is. */
@@ -58,7 +59,7 @@ final class Replay implements Closeable {
     // A member that was sent a snapshot has no log of the writes in it.
     Map<Long, Path> notInLog = new TreeMap<>(snapshots.tailMap(zxid, false));
     counts = new NodeCounts(snapshot.zxid < 0 || tree.getNode(ZooDefs.CONFIG_NODE) == null);
-if (tree.getNode(ZooDefs.CONFIG_NODE) == null) {
+    if (tree.getNode(ZooDefs.CONFIG_NODE) == null) {
       tree.addConfigNode();
     }
     if (zxid > 0 && tree.snapshotDigest().isEmpty()) {
@@ -88,7 +89,8 @@ if (tree.getNode(ZooDefs.CONFIG_NODE) == null) {
             gap -> require(false, gap + ", or at a later election: what follows does not fit"));
     require(transactions > 0 || snapshot.zxid >= 0, "no file holds anything");
     // A new leader shows clients the start of its epoch before it has logged anything.
-    zxid = Math.max(zxid, ZxidUtils.makeZxid(epoch, 0)); counts.onReplayed(zxid, tree.getNodeCount());
+    zxid = Math.max(zxid, ZxidUtils.makeZxid(epoch, 0));
+    counts.onReplayed(zxid, tree.getNodeCount());
     for (Path skipped : notInLog.values()) {
       require(false, skipped + " is damaged, and the log does not have its writes");
     }
@@ -107,9 +109,11 @@ if (tree.getNode(ZooDefs.CONFIG_NODE) == null) {
     return tree;
   }
 
-  NodeCounts counts() { return counts; }
+  NodeCounts counts() {
+    return counts;
+  }
 
-/** The live sessions. */
+  /** The live sessions. */
   Map<Long, Integer> timeoutsMillis() {
     return timeoutsMillis;
   }
@@ -195,7 +199,8 @@ if (tree.getNode(ZooDefs.CONFIG_NODE) == null) {
     } else if (header.getType() == OpCode.closeSession) {
       timeoutsMillis.remove(header.getClientId());
     }
-    zxid = header.getZxid(); counts.onReplayed(zxid, tree.getNodeCount());
+    zxid = header.getZxid();
+    counts.onReplayed(zxid, tree.getNodeCount());
   }
 
   private String gapBefore(long next) {

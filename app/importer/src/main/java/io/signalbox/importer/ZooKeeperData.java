@@ -80,9 +80,11 @@ final class ZooKeeperData implements Closeable {
     return EnsembleConfig.of(tree.getNode(ZooDefs.CONFIG_NODE).getData());
   }
 
-  NodeCounts counts() { return replay.counts(); }
+  NodeCounts counts() {
+    return replay.counts();
+  }
 
-/** Every node and session. Call it once, before the rest. */
+  /** Every node and session. Call it once, before the rest. */
   List<Item> takeItems(Consumer<Progress> progress) {
     List<Item> items = new ArrayList<>();
     // The root is there under two names.

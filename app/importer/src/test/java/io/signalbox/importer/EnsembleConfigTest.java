@@ -1,9 +1,9 @@
 package io.signalbox.importer;
 
-import io.signalbox.importer.Probes.Port;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.importer.Probes.Port;
 import org.junit.jupiter.api.Test;
 
 class EnsembleConfigTest {
@@ -62,11 +62,17 @@ class EnsembleConfigTest {
     assertThat(node.mayBeQuorum(0)).isTrue();
   }
 
-@Test
-void membersThatAreOutOfReachHoldUpACutOverIfTheyAreAQuorum() {
- var three = new EnsembleConfig("server.1=a:1:2\nserver.2=b:1:2\nserver.3=c:1:2", true);
+  @Test
+  void membersThatAreOutOfReachHoldUpACutOverIfTheyAreAQuorum() {
+    var three = new EnsembleConfig("server.1=a:1:2\nserver.2=b:1:2\nserver.3=c:1:2", true);
 
- assertThat(three.signOfLife(it -> it.getHostString().equals("a") ? Port.CLOSED : Port.UNREACHABLE)).get().asString().contains("[2, 3] are out of reach");
- assertThat(three.signOfLife(it -> it.getHostString().equals("a") ? Port.UNREACHABLE : Port.CLOSED)).isEmpty();
-}
+    assertThat(
+            three.signOfLife(it -> it.getHostString().equals("a") ? Port.CLOSED : Port.UNREACHABLE))
+        .get()
+        .asString()
+        .contains("[2, 3] are out of reach");
+    assertThat(
+            three.signOfLife(it -> it.getHostString().equals("a") ? Port.UNREACHABLE : Port.CLOSED))
+        .isEmpty();
+  }
 }

@@ -1,6 +1,5 @@
 package io.signalbox.importer;
 
-import java.net.InetSocketAddress;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.cli.common.CommandFailure;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -261,29 +261,34 @@ class ReplayTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void butTheLeadersCountOfNodesShowsIt(boolean isMissing) throws Exception {
- log.rollLog();
- append(log, 3, 10);
- log.rollLog();
- append(log, 0x1_0000_0001L, 10);
- if (isMissing) { Files.delete(folder.resolve("log.3")); }
- try (Replay following = new Replay(DataFiles.in(folder, folder), false, _ -> {})) {
-  var address = InetSocketAddress.createUnresolved("leader", 1);
-  int nodes = new DataTree().getNodeCount() + 4;
-  for (int i = 1; i <= 20; i++) {
-   // Some answers have counted the next write too.
-   long zxid = 0x1_0000_0001L + i;
-   following.counts().onAnswer(new Probes.Status(address, true, zxid, nodes + i + (i % 4 == 0 ? 1 : 0), true));
-   append(log, zxid, 10);
-   assertThat(following.advance(10)).isOne();
+  @ValueSource(booleans = {false, true})
+  void butTheLeadersCountOfNodesShowsIt(boolean isMissing) throws Exception {
+    log.rollLog();
+    append(log, 3, 10);
+    log.rollLog();
+    append(log, 0x1_0000_0001L, 10);
+    if (isMissing) {
+      Files.delete(folder.resolve("log.3"));
+    }
+    try (Replay following = new Replay(DataFiles.in(folder, folder), false, _ -> {})) {
+      var address = InetSocketAddress.createUnresolved("leader", 1);
+      int nodes = new DataTree().getNodeCount() + 4;
+      for (int i = 1; i <= 20; i++) {
+        // Some answers have counted the next write too.
+        long zxid = 0x1_0000_0001L + i;
+        following
+            .counts()
+            .onAnswer(
+                new Probes.Status(address, true, zxid, nodes + i + (i % 4 == 0 ? 1 : 0), true));
+        append(log, zxid, 10);
+        assertThat(following.advance(10)).isOne();
+      }
+
+      assertThat(following.counts().mismatch().isPresent()).isEqualTo(isMissing);
+    }
   }
 
-  assertThat(following.counts().mismatch().isPresent()).isEqualTo(isMissing);
- }
-}
-
-/** The files that are left are those of a history in which that write never came. */
+  /** The files that are left are those of a history in which that write never came. */
   @Test
   @ExpectedToFail(
       value = "Nothing in the files shows the gap",

@@ -10,10 +10,12 @@ import io.signalbox.server.transfer.BulkLoad;
 import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Progress;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /** A backup of a rig's store, into memory, by a process of its own. */
 final class Copy implements Backup.Sink {
@@ -22,6 +24,7 @@ final class Copy implements Backup.Sink {
   final CompletableFuture<Long> zxid;
   Progress progress = new Progress("", 0, 0);
   private final Rig rig;
+  private final LongConsumer passed;
 
   /** A load of the copy into a rig's store, by a process of its own. */
   static final class Loading {
@@ -31,10 +34,17 @@ final class Copy implements Backup.Sink {
   }
 
   Copy(Rig rig) {
+    this(rig, _ -> {}, Duration.ZERO);
+  }
+
+  Copy(Rig rig, LongConsumer passed, Duration delay) {
+    this.passed = passed;
     this.rig = rig;
     process = rig.simulation.newProcess();
     Loop loop = process.newLoop();
-    zxid = Backup.start(loop, rig.store.connect(loop), newId(rig), this, told -> progress = told);
+    var store = rig.store.connect(loop);
+    store.setExtraDelay(delay);
+    zxid = Backup.start(loop, store, newId(rig), this, told -> progress = told);
   }
 
   /** Returns once it has succeeded. */
@@ -86,6 +96,11 @@ final class Copy implements Backup.Sink {
   @Override
   public void revise(ItemId itemId, Optional<Item> item) {
     items.compute(itemId, (_, _) -> item.orElse(null));
+  }
+
+  @Override
+  public void pass(long version) {
+    passed.accept(version);
   }
 
   private static long newId(Rig rig) {

@@ -22,14 +22,17 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -50,6 +53,8 @@ final class Regions implements Standby.Host, Promotion.Notes {
   final InstantSource clock;
   long maxBacklogBytes = 100 << 20;
   int bases;
+  Duration nearDelay = Duration.ZERO;
+  Duration copyDelay = Duration.ZERO;
 
   /** What the notes of earlier restores ask for. */
   Leap noted = Leap.NONE;
@@ -174,7 +179,7 @@ final class Regions implements Standby.Host, Promotion.Notes {
   }
 
   BlockingStore near() {
-    return store(second, Duration.ZERO);
+    return store(second, nearDelay);
   }
 
   /** Whether the second cluster gives a session to a client on this host. */
@@ -236,8 +241,27 @@ final class Regions implements Standby.Host, Promotion.Notes {
   }
 
   @Override
-  public Standby.Base copyBase() {
-    Copy copy = new Copy(primary);
+  public Standby.Overflow newOverflow() {
+    Queue<byte[]> items = new ArrayDeque<>();
+    return new Standby.Overflow() {
+      @Override
+      public boolean offer(byte[] item) {
+        return items.add(item);
+      }
+
+      @Override
+      public Optional<byte[]> poll() {
+        return Optional.ofNullable(items.poll());
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public Standby.Base copyBase(LongConsumer passed) {
+    Copy copy = new Copy(primary, passed, copyDelay);
     long zxid = ChangeStreamTest.await(primary, copy.zxid);
     bases++;
     return new Standby.Base() {

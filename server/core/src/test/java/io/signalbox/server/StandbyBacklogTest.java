@@ -10,6 +10,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,37 @@ class StandbyBacklogTest {
     assertThat(Regions.tree(regions.second).size()).isEqualTo(6004);
     assertThat(Regions.tree(regions.second)).isEqualTo(Regions.tree(regions.primary));
     assertThat(regions.bases).isOne();
+  }
+
+  /**
+   * The primary writes a backlog's worth in ten seconds, and each half of the copy takes longer.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "failed commits", "a kill"})
+  void aFirstCopyOfABusyPrimaryEndsInSpiteOf(String fault) {
+    Regions regions = new Regions(1);
+    Client client = regions.primary.connect(0);
+    client.must(Client.times(150, i -> create("/d".repeat(i + 1), PERSISTENT)));
+    for (int i = 0; i < 1000; i++) {
+      Op write =
+          i % 2 == 0 ? Client.set("/d", i + "x".repeat(10_000)) : create("/job-", SEQUENTIAL);
+      regions.primary.clientLoop.schedule(ofMillis(100L * i), () -> client.send(write));
+    }
+    regions.maxBacklogBytes = 500_000;
+    regions.copyDelay = ofMillis(50);
+    regions.nearDelay = ofMillis(50);
+
+    assertThat(regions.start().standby.step()).isEmpty();
+    regions.second.store.setProbabilityOfEveryFault(fault.equals("failed commits") ? 0.1 : 0);
+    if (fault.equals("a kill")) {
+      regions.start();
+    }
+    regions.outlast(ofSeconds(3));
+    regions.second.store.setProbabilityOfEveryFault(0);
+    regions.outlast(ofSeconds(100));
+
+    assertThat(regions.bases).isEqualTo(fault.equals("a kill") ? 2 : 1);
+    assertThat(Regions.tree(regions.second)).hasSize(654).isEqualTo(Regions.tree(regions.primary));
   }
 
   @Test

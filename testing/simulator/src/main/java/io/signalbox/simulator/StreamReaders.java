@@ -40,6 +40,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -155,6 +156,21 @@ final class StreamReaders {
     public void close() {}
   }
 
+  private static final class NoOverflow implements Standby.Overflow {
+    @Override
+    public boolean offer(byte[] item) {
+      return false;
+    }
+
+    @Override
+    public Optional<byte[]> poll() {
+      return Optional.empty();
+    }
+
+    @Override
+    public void close() {}
+  }
+
   /** No backlog is ever dropped, so neither reader has a reason to begin afresh. */
   private class Host implements ReaderHost {
     @Override
@@ -197,7 +213,12 @@ final class StreamReaders {
     void follow(long throughZxid) {
       class OfStandby extends Host implements Standby.Host {
         @Override
-        public Standby.Base copyBase() {
+        public Standby.Overflow newOverflow() {
+          return new NoOverflow();
+        }
+
+        @Override
+        public Standby.Base copyBase(LongConsumer passed) {
           return fiber.await(Command.this::copy);
         }
 

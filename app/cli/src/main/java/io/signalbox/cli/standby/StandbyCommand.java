@@ -23,6 +23,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Iterator;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -157,8 +158,14 @@ public final class StandbyCommand implements Runnable {
     }
 
     @Override
-    public Standby.Base copyBase() {
+    public Standby.Overflow newOverflow() {
+      return new FileQueue();
+    }
+
+    @Override
+    public Standby.Base copyBase(LongConsumer passed) {
       Spool spool = newSpool();
+      spool.onPass(passed);
       try {
         return new Spooled(source.copyBaseTo(spool, report), spool.finish(), spool);
       } catch (RuntimeException failure) {

@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /**
@@ -32,6 +33,7 @@ public final class Spool implements Backup.Sink, AutoCloseable {
   private final Map<ItemId, Long> lastCopies = new HashMap<>();
 
   private long copies;
+  private LongConsumer passed = _ -> {};
 
   /** Takes an empty file over. It loses its name at once, so not even a crash leaves it behind. */
   public Spool(Path empty) throws IOException {
@@ -54,6 +56,15 @@ public final class Spool implements Backup.Sink, AutoCloseable {
   public void revise(ItemId itemId, Optional<Item> item) {
     lastCopies.put(itemId, item.isPresent() ? copies : GONE);
     item.ifPresent(this::add);
+  }
+
+  public void onPass(LongConsumer listener) {
+    passed = listener;
+  }
+
+  @Override
+  public void pass(long version) {
+    passed.accept(version);
   }
 
   /** Gives the last copy of each item. Nothing may be added afterwards. */

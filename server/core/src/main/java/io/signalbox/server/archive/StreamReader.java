@@ -9,6 +9,7 @@ import io.signalbox.contract.Row;
 import io.signalbox.contract.Store;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.NodeChange;
+import io.signalbox.server.schema.RangeRead;
 import io.signalbox.server.schema.StreamPosition;
 import io.signalbox.server.transfer.BlockingStore;
 import java.util.ArrayDeque;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -99,8 +101,21 @@ public final class StreamReader {
         });
   }
 
-  /** The second half. */
+  /** As {@link #read}, but all on the store's loop. */
+  public CompletableFuture<Optional<Stretch>> beginToRead(
+      StreamPosition after, StreamPosition end) {
+    return fetch(after, end)
+        .thenCompose(
+            fetched -> store.beginToLook(view -> fetched.flatMap(it -> decode(it, view::get))));
+  }
+
+  /** The second half of {@link #read}. */
   public Optional<Stretch> decode(Fetched fetched) {
+    return decode(fetched, parcel -> store.look(view -> view.get(parcel)));
+  }
+
+  private Optional<Stretch> decode(
+      Fetched fetched, Function<RangeRead<List<Row>>, List<Row>> parcels) {
     List<NodeChange> changes = new ArrayList<>();
     List<Batch> batches = new ArrayList<>();
     long bytes = 0;
@@ -109,7 +124,7 @@ public final class StreamReader {
       bytes += ChangeStream.weightBytes(rows);
       var parcel = ChangeStream.parcelOf(rows.getFirst());
       if (parcel.isPresent()) {
-        rows = store.look(view -> view.get(parcel.get()));
+        rows = parcels.apply(parcel.get());
         bytes += ChangeStream.weightBytes(rows);
       }
       if (rows.isEmpty()) {

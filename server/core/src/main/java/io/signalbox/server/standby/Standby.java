@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +51,23 @@ public final class Standby {
     void close();
   }
 
+  /** A queue that takes no memory, and need not outlast the process. Any thread may use it. */
+  public interface Overflow extends AutoCloseable {
+    /** False if there is no room, or it is closed. */
+    boolean offer(byte[] item);
+
+    Optional<byte[]> poll();
+
+    @Override
+    void close();
+  }
+
   /** What a standby needs of its process. */
   public interface Host extends ReaderHost, Consumer<Progress> {
-    Base copyBase();
+    /** Tells of each version that the copy {@linkplain Backup.Sink#pass passes}. */
+    Base copyBase(LongConsumer passed);
+
+    Overflow newOverflow();
   }
 
   /** Why a standby does not go on. */
@@ -79,6 +94,9 @@ public final class Standby {
   private @Nullable Run run;
 
   private record Run(Replica replica, Follower follower) {}
+
+  /** Null unless a base has been begun, and is not yet followed on from. */
+  private @Nullable Siphon siphon;
 
   private Moment end = new Moment(0, 0);
 
@@ -253,6 +271,9 @@ public final class Standby {
       return leaveOff(objection);
     } else if (state.phase() != Phase.FOLLOWING) {
       loadBase(replica);
+    } else if (trust == Trust.SOUND && siphon != null) {
+      siphon.drainInto(replica, clock);
+      closeSiphon();
     } else if (trust == Trust.SOUND && seen.leadsOnFrom(state)) {
       if (!source.location().equals(location)) {
         replica.commit(state.of(new Source(source.ancestry(), source.stream(), location)), _ -> {});
@@ -412,6 +433,7 @@ public final class Standby {
    * more.
    */
   private void loadBase(Replica old) {
+    closeSiphon();
     State before = old.state();
     join(before);
     var source =
@@ -420,9 +442,12 @@ public final class Standby {
             before.source().stream() + 1,
             location);
     long begunMillis = clock.millis();
-    try (Base base = host.copyBase()) {
+    Siphon beside = new Siphon(primary, source, reader, host);
+    siphon = beside;
+    try (Base base = host.copyBase(beside::pass)) {
       StreamPosition position = StreamPosition.ofVersion(base.zxid());
       skipChanges(source, position, begunMillis);
+      beside.keepAllAfter(position);
       BaseLoad load = new BaseLoad(store, base);
       var state =
           new State(
@@ -436,6 +461,13 @@ public final class Standby {
       load.run(old.loader(), newLoader(), state, host);
       end = new Moment(base.zxid(), begunMillis);
       host.say("Copied and verified %,d nodes. Following from %s".formatted(load.nodes(), end));
+    }
+  }
+
+  private void closeSiphon() {
+    if (siphon != null) {
+      siphon.close();
+      siphon = null;
     }
   }
 

@@ -31,6 +31,9 @@ public final class Backup {
 
     /** Takes the place of all that was said of the item. It is empty if that is gone. */
     void revise(ItemId itemId, Optional<Item> item);
+
+    /** The items will show this version or a later one. */
+    default void pass(long version) {}
   }
 
   private static final Duration RENEWAL = Duration.ofSeconds(1);
@@ -157,7 +160,12 @@ public final class Backup {
 
   private void renew() {
     access.transact(
-        view -> view.get(changeLog.backup()),
+        view -> {
+          if (rounds == 0) {
+            sink.pass(view.version());
+          }
+          return view.get(changeLog.backup());
+        },
         running -> {
           TransactionBuilder builder = new TransactionBuilder();
           if (!stopping) {
@@ -209,6 +217,7 @@ public final class Backup {
 
     /** An id is never put back, so if it is there now, the change log has been whole all along. */
     void begin() {
+      sink.pass(version);
       access.look(
           view -> view.get(changeLog.backup()),
           running -> {
