@@ -4,6 +4,9 @@ import io.signalbox.runtime.DiskException;
 import io.signalbox.runtime.FormatMismatch;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Stalled;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -16,7 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NettyRuntime implements AutoCloseable {
   /** The exit status after a broken invariant: EX_SOFTWARE. */
-  private static final int BROKEN_STATUS = 70;
+  static final int BROKEN_STATUS = 70;
 
   private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
   private final long startNanos = System.nanoTime();
@@ -79,7 +82,24 @@ public final class NettyRuntime implements AutoCloseable {
         Thread.getAllStackTraces().forEach(NettyRuntime::logStack);
       }
     } finally {
-      Runtime.getRuntime().halt(forOperator ? 1 : BROKEN_STATUS);
+      exitAtOnce(forOperator ? 1 : BROKEN_STATUS);
+    }
+  }
+
+  /**
+   * The JVM's halt destroys native libraries' globals, on which FoundationDB's threads then crash.
+   */
+  @SuppressWarnings("restricted") // The call takes no memory.
+  private static void exitAtOnce(int status) {
+    try {
+      Linker linker = Linker.nativeLinker();
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("_Exit"),
+              FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT))
+          .invokeExact(status);
+    } catch (Throwable _) {
+      Runtime.getRuntime().halt(status);
     }
   }
 
