@@ -1,6 +1,6 @@
 # A knob that no client can see stopped every server
 
-2027-01-09 · current
+2027-01-09 · replaced by [shared batches again](bug-a-batch-for-every-commit-stopped-foundationdb.md)
 
 This was left over from [the check of FoundationDB's knobs](bug-a-raised-knob-stopped-every-server.md). With larger batches, set in the environment or the configuration database, a commit could get a place above 255. It then had no zxid, and stopped every server until a restore.
 

@@ -1,6 +1,6 @@
 # A raised knob of FoundationDB stopped every server
 
-2027-01-05 · replaced by [a batch for every commit](bug-a-hidden-knob-stopped-every-server.md)
+2027-01-05 · current, since [a batch for every commit failed](bug-a-batch-for-every-commit-stopped-foundationdb.md)
 
 A zxid has room for [256 places in a batch](zxids-on-foundationdb.md). If FoundationDB was restarted with larger batches under running servers, a commit could come later than that.
 Its versionstamp was then in the store, and stopped every server that read it until the tree was restored.

@@ -39,7 +39,7 @@ Each is one run. These are on six cores of a machine whose load was over 100, wi
 
 On 32 cores the host spoilt every run: with no stream at all, the cluster answered 50,000 of 100,000 writes a second. So we have **no figure for the stream's cost in CPU**.
 The archive was 0.32 s behind in the median and 0.49 s at most, at 92,000 writes a second, with 0.42 cores. It worked off 628 MB, which were about 20 s of those writes, in 4.5 s.
-A standby's run passed our time limit and printed nothing. Another, begun on 3 million znodes while the primary was overloaded, **had no whole tree after 65 s**. We do not know at which stage it was.
+A standby's run passed our time limit and printed nothing. Another, begun on 3 million znodes while the primary was overloaded, **had no whole tree after 65 s**. We do not know at which stage it was. [A smaller run](bug-a-standby-copied-a-busy-primary-for-ever.md) later showed one cause.
 
 ## What stays
 

@@ -16,7 +16,7 @@ To spill to disks, or to keep deletions and drop data, only moves the limit, as 
 
 ## An attempt to refute this
 
-A model that had not written it found two holes. So two fixes are left to try.
+A model that had not written it found two holes. Both led to fixes, of [the archive](bug-a-dead-archiver-lost-history.md) and of [the import](bug-an-import-did-not-count-the-nodes.md), whose entry says what is left.
 
 - The store need not refuse releases. It could refuse only growth, as a full one does, since the history of deletes is bounded by the tree. A dead archiver would then stop sets and new locks, so the gap is a choice of availability, and no necessity.
 - The two histories look the same only in their files. A following import also asks `srvr`, whose count of nodes would show a lost create or delete, though not a lost set.
