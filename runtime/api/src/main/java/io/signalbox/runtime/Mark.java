@@ -27,4 +27,12 @@ public interface Mark {
   long get(int slot);
 
   void set(int slot, long value);
+
+  /** Whether the disk's files are known to be copies of those that a process wrote. */
+  default boolean isDiskACopy() {
+    return false;
+  }
+
+  /** From now on they count as the originals. */
+  default void adoptDisk() {}
 }

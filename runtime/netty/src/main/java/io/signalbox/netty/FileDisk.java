@@ -42,7 +42,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private static final int NOTE_BYTES = 2 * Long.BYTES;
 
   /** A store's files hold every node's data, and the passwords of live sessions. */
-  private static final FileAttribute<?> OWNER_ONLY =
+  static final FileAttribute<?> OWNER_ONLY =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
   /** A disk that stalls this long shows in the store's latency, and the operator should know. */
@@ -116,7 +116,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             return paths
                 .filter(path -> !Files.isDirectory(path))
                 .map(path -> path.getFileName().toString())
-                .filter(name -> !name.equals(LOCK_NAME))
+                .filter(name -> !name.equals(LOCK_NAME) && !name.startsWith(Birthmark.PREFIX))
                 .sorted()
                 .toList();
           }

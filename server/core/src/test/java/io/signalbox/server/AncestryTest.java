@@ -82,7 +82,7 @@ class AncestryTest {
     rig.server(0).kill();
     BlockingStore store = ChangeStreamTest.blockingStore(rig, rig.clientLoop);
 
-    Branching.afterSetBack(store, false, 40_000, NOW, (_, alone) -> alone);
+    Branching.afterSetBack(store, Long.MAX_VALUE, false, 40_000, NOW, (_, alone) -> alone);
 
     int server = rig.startServer();
     rig.runFor(ofSeconds(1));
@@ -135,7 +135,7 @@ class AncestryTest {
     rig.server(0).cleaner().onThrow(thrown::add);
     rig.server(0).pause();
     Branching.afterSetBack(
-        ChangeStreamTest.blockingStore(rig, rig.clientLoop),
+        ChangeStreamTest.blockingStore(rig, rig.clientLoop), Long.MAX_VALUE,
         false,
         40_000,
         NOW,
@@ -168,7 +168,7 @@ class AncestryTest {
   private static int setBack(Rig rig) {
     rig.server(0).kill();
     Branching.afterSetBack(
-        ChangeStreamTest.blockingStore(rig, rig.clientLoop),
+        ChangeStreamTest.blockingStore(rig, rig.clientLoop), Long.MAX_VALUE,
         false,
         40_000,
         NOW,

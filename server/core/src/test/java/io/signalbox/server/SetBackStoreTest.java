@@ -1,4 +1,6 @@
 package io.signalbox.server;
+import io.signalbox.server.transfer.Branching;
+import java.time.Instant;
 
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.create;
@@ -77,6 +79,36 @@ class SetBackStoreTest {
   }
 
   @Test
+  void whereTheStoreKeepsARecordOfThatItIsSettledOnce() {
+    Client holder = rig.connect(0);
+    List<Mutation> backup = backUp();
+    long restoredTo = rig.store.newestVersion();
+    String lock = holder.call(create("/n-", EPHEMERAL | Client.SEQUENTIAL)).path();
+    rig.runFor(ofMillis(200));
+    assertThat(settle(restoredTo)).isFalse();
+
+    putBack(backup);
+    assertThat(settle(restoredTo)).isTrue();
+    assertThat(settle(restoredTo)).isFalse();
+
+    int server = rig.startServer();
+    assertThat(holder.connect(server)).isFalse();
+    assertThat(rig.connect(server).call(create("/n-", Client.SEQUENTIAL)).path()).isGreaterThan(lock);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A snapshot of a whole disk looks like that disk after a loss of power",
+      withExceptions = AssertionError.class)
+  void noNameComesAgainAfterASnapshotIsPutBack() {
+    List<Mutation> disk = backUp();
+    disk.add(new Restart(rig.store.newestVersion()).sign(1));
+    String given = rig.connect(0).call(create("/n-", Client.SEQUENTIAL)).path();
+
+    assertThat(rig.connect(restore(disk)).call(create("/n-", Client.SEQUENTIAL)).path()).isGreaterThan(given);
+  }
+
+  @Test
   void onALoneNodesOldDiskEvenTheShortestLossEndsTheSessionsThatSawIt() {
     Client holder = rig.connect(0);
     Client quiet = rig.connect(0);
@@ -152,12 +184,20 @@ class SetBackStoreTest {
 
   /** Returns the server that it starts afterwards. */
   private int restore(List<Mutation> backup) {
+    putBack(backup);
+    int server = rig.startServer();
+    rig.runFor(ofSeconds(1));
+    return server;
+  }
+
+  private boolean settle(long restoredTo) {
+    return Branching.afterSetBack(ChangeStreamTest.blockingStore(rig, rig.clientLoop), restoredTo, false, 40_000, Instant.EPOCH.plus(rig.now()), (_, alone) -> alone);
+  }
+
+  private void putBack(List<Mutation> backup) {
     rig.server(0).kill();
     rig.server(1).kill();
     Store store = rig.store.connect(rig.clientLoop);
     rig.<Outcome>ask(done -> store.commit(Transaction.blind(backup), done));
-    int server = rig.startServer();
-    rig.runFor(ofSeconds(1));
-    return server;
   }
 }

@@ -35,6 +35,16 @@ class LoneOldDiskTest {
   }
 
   @Test
+  void orIfItsFilesAreCopiesOfWhichItsMachineKnowsNothing() {
+    startOnACopy(3, () -> {
+      cluster.losePower(0);
+      cluster.marks[0].noteCopiedDisk();
+    });
+
+    assertThat(scan(Loss.KEYS)).hasSize(1);
+  }
+
+  @Test
   void otherwiseItSaysWhereTheDiskEnded() {
     startOnACopy(3, () -> cluster.losePower(0));
 

@@ -1,4 +1,5 @@
 package io.signalbox.foundationdb;
+import java.util.OptionalLong;
 
 import com.apple.foundationdb.Database;
 import com.apple.foundationdb.FDB;
@@ -76,6 +77,19 @@ public final class FoundationDb implements AutoCloseable {
           .join()
           .map(ByteArrayUtil::printable);
     } catch (CompletionException failure) {
+      throw new FoundationDbException("FoundationDB did not answer: " + failure.getMessage());
+    }
+  }
+
+  /** The latest version to which {@code fdbrestore} has put the tree back. It blocks. */
+  public OptionalLong restoredTo() {
+    try {
+      return nextDatabase()
+          .read(it -> new Restores(it, prefix).versions())
+          .filter(mapping::covers)
+          .map(mapping::through)
+          .max();
+    } catch (FDBException | CompletionException failure) {
       throw new FoundationDbException("FoundationDB did not answer: " + failure.getMessage());
     }
   }

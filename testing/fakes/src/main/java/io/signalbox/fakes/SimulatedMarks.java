@@ -8,10 +8,29 @@ import java.util.function.Function;
 /** The marks in one simulated machine's memory, by name. */
 public final class SimulatedMarks implements Function<String, Mark> {
   private final Map<String, Mark> marks = new HashMap<>();
+  private boolean isDiskACopy;
 
   @Override
   public Mark apply(String name) {
-    return marks.computeIfAbsent(name, _ -> Mark.inHeap());
+    Mark mark = marks.computeIfAbsent(name, _ -> Mark.inHeap());
+    return new Mark() {
+      @Override
+      public long get(int slot) { return mark.get(slot); }
+
+      @Override
+      public void set(int slot, long value) { mark.set(slot, value); }
+
+      @Override
+      public boolean isDiskACopy() { return isDiskACopy; }
+
+      @Override
+      public void adoptDisk() { isDiskACopy = false; }
+    };
+  }
+
+  /** As if file by file, and not by a snapshot of the whole disk. */
+  public void noteCopiedDisk() {
+    isDiskACopy = true;
   }
 
   public void losePower() {

@@ -41,23 +41,11 @@ public final class ReopenCommand implements Runnable {
           throw new CommandFailure(
               "a server is running, and nothing was changed: stop every server first");
         }
-        boolean zxidsWentBack = target.keyOfNeighbour().isEmpty();
-        if (!zxidsWentBack) {
+        if (target.keyOfNeighbour().isPresent()) {
           Report.warn(
               "others use this FoundationDB, so zxids are not raised. If its version has gone back too, back the tree up and restore it under a new prefix");
         }
-        Instant now = Instant.now();
-        Path notes = LastRestore.accountsFolder();
-        Branching.afterSetBack(
-            target.blocking(),
-            zxidsWentBack,
-            target.longestTimeoutMillis(),
-            now,
-            (old, alone) ->
-                LastRestore.clearing(
-                    alone, new LastRestore.Copy(old, 0, Instant.EPOCH, Instant.EPOCH), notes, now));
-        Ancestry branch = target.blocking().look(Ancestry::in).orElseThrow();
-        LastRestore.of(branch, branch.branch(), now).leaveFor(branch, notes);
+        var _ = SetBack.settle(target, Long.MAX_VALUE);
       }
       report.say(
           Move.reopen(target.blocking()) || wasSetBack

@@ -1,4 +1,5 @@
 package io.signalbox.server.transfer;
+import java.util.Optional;
 
 import io.signalbox.contract.Limits;
 import io.signalbox.contract.Loss;
@@ -86,13 +87,14 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
   }
 
   /**
-   * Does it all for a store that an operator has set back, and on which no server has run since.
+   * Does it all for a store that an operator has set back, unless it has been used since.
    *
+   * @param toZxid no earlier than the state that was put back
    * @param zxidsWentBack false if the store's versions have gone on rising, as after fdbrestore
    * @param clear gives the leap that also clears what else has been served of that tree
    */
-  public static void afterSetBack(
-      BlockingStore store,
+  public static boolean afterSetBack(
+      BlockingStore store, long toZxid,
       boolean zxidsWentBack,
       int maxTimeoutMillis,
       Instant now,
@@ -104,13 +106,21 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
                   Losses.unsettled(view.get(ChangeStream.markers())).stream()
                       .mapToLong(Loss::keptVersion)
                       .reduce(view.version(), Math::min);
-              return new Settlement.SetBack(
-                  Math.min(Move.Standing.in(view).lastSign(), lastZxid),
-                  lastZxid,
-                  zxidsWentBack,
-                  clear);
+              long keptZxid = Math.min(Move.Standing.in(view).lastSign(), lastZxid);
+              return Optional.of(new Settlement.SetBack(keptZxid, lastZxid, zxidsWentBack, clear))
+                  .filter(_ -> lastUse(view) <= toZxid);
             });
-    store.settle(cause, maxTimeoutMillis, now);
+    cause.ifPresent(it -> store.settle(it, maxTimeoutMillis, now));
+    return cause.isPresent();
+  }
+
+  /** When a server, a load or a settlement last went on from what the store has. It may miss. */
+  private static long lastUse(ReadView view) {
+    return LongStream.of(
+            Move.Standing.in(view).lastSign(),
+            view.get(view.tables().importLock().opened()),
+            Failover.sessionsEndedThrough(view.get(ChangeStream.markers())))
+        .reduce(0, Math::max);
   }
 
   /**

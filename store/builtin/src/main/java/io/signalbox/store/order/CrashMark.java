@@ -41,9 +41,10 @@ final class CrashMark {
     return isCurrent ? mark.get(HEIR) : Incarnation.UNNUMBERED;
   }
 
-  /** Whether the recovered log is an earlier state of one that a process on this machine had. */
+  /** Whether the recovered log is an earlier state of one that a process on this machine had. A copy that the machine knows nothing of is taken for one. */
   boolean showsOldDisk() {
-    return log.last().round() > 0 && log.last().round() < mark.get(SYNCED_ROUND);
+    long known = mark.get(SYNCED_ROUND);
+    return log.last().round() > 0 && (known == 0 ? mark.isDiskACopy() : log.last().round() < known);
   }
 
   List<Incarnation> known() {
@@ -60,6 +61,7 @@ final class CrashMark {
     Position synced = log.synced();
     mark.set(SYNCED_TERM, synced.term());
     mark.set(SYNCED_ROUND, synced.round());
+    mark.adoptDisk();
   }
 
   /** An heir must find the seal, so as to spend it. */

@@ -1,0 +1,43 @@
+package io.signalbox.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.runtime.Mark;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BirthmarkTest {
+  @TempDir private Path root;
+
+  @Test
+  void theOriginalIsNoCopyThoughItIsMovedOrGetsOtherPermissions() throws IOException {
+    Path data = Files.createDirectory(root.resolve("data"));
+    assertThat(open(data).isDiskACopy()).isFalse();
+    Files.setPosixFilePermissions(
+        data.toFile().listFiles()[0].toPath(), PosixFilePermissions.fromString("rw-rw----"));
+    Path moved = Files.move(data, root.resolve("moved"));
+
+    assertThat(open(moved).isDiskACopy()).isFalse();
+    assertThat(moved.toFile().list()).hasSize(1);
+  }
+
+  @Test
+  void aCopyIsOneUntilItIsAdopted() throws IOException {
+    Files.createFile(root.resolve(Birthmark.PREFIX + 1000));
+    assertThat(open(root).isDiskACopy()).isTrue();
+    Mark next = open(root);
+    assertThat(next.isDiskACopy()).isTrue();
+
+    next.adoptDisk();
+
+    assertThat(open(root).isDiskACopy()).isFalse();
+  }
+
+  private static Mark open(Path directory) {
+    return new Birthmark(Mark.inHeap(), directory);
+  }
+}
