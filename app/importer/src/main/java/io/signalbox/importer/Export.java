@@ -5,6 +5,7 @@ import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.schema.Passwords;
+import io.signalbox.server.schema.Paths;
 import io.signalbox.server.transfer.Backup;
 import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Item;
@@ -39,23 +40,26 @@ final class Export implements Backup.Sink {
   private final Map<ItemId, Item> items = new HashMap<>();
   private final Set<String> warnings = new LinkedHashSet<>();
 
+  /** The live sessions whose passwords ZooKeeper will refuse, with their timeouts. */
+  private final Map<Long, Integer> lockedOut = new HashMap<>();
+
   private boolean mayWrapCounters;
   private boolean mayEndSessions;
   private int trustedMillis;
 
   @Override
   public void add(Item item) {
-    items.put(item.itemId(), item);
+    items.put(item.itemId(), item.withoutFirstName());
   }
 
   @Override
   public void revise(ItemId itemId, Optional<Item> item) {
-    items.compute(itemId, (_, _) -> item.orElse(null));
+    items.compute(itemId, (_, _) -> item.map(Item::withoutFirstName).orElse(null));
   }
 
   /** ZooKeeper makes a sequential name of the counter alone. */
   void addToCounters(NameOffsets offsets) {
-    items.replaceAll((_, item) -> Leap.addOffset(item, offsets).withoutFirstName());
+    items.replaceAll((_, item) -> Leap.addOffset(item, offsets));
   }
 
   /** Has {@link #write} warn of a sequential counter that does not fit, and not refuse it. */
@@ -111,7 +115,6 @@ final class Export implements Backup.Sink {
 
   private Map<Long, Integer> liveSessions() {
     Map<Long, Integer> timeoutsMillis = new HashMap<>();
-    int lockedOut = 0;
     int doubtful = 0;
     for (Item item : items.values()) {
       if (item instanceof Item.Session session && session.live()) {
@@ -125,7 +128,9 @@ final class Export implements Backup.Sink {
           doubtful++;
         } else {
           timeoutsMillis.put(session.id(), session.timeoutMillis());
-          lockedOut += isAccepted ? 0 : 1;
+          if (!isAccepted) {
+            lockedOut.put(session.id(), session.timeoutMillis());
+          }
         }
       }
     }
@@ -141,10 +146,10 @@ final class Export implements Backup.Sink {
       }
       warnings.add(problem + ". They and their ephemerals are left out");
     }
-    if (lockedOut > 0) {
+    if (!lockedOut.isEmpty()) {
       warnings.add(
           "%,d of %,d sessions have a password that ZooKeeper will not accept, and will expire there."
-                  .formatted(lockedOut, timeoutsMillis.size())
+                  .formatted(lockedOut.size(), timeoutsMillis.size())
               + " To keep them, restart the servers with session.exportable=true and export again");
     }
     return timeoutsMillis;
@@ -184,6 +189,13 @@ final class Export implements Backup.Sink {
     for (Item.Node node : nodes) {
       if (node.owner() != 0 && !liveSessions.contains(node.owner())) {
         tree.deleteNode(node.path(), firstZxid);
+      } else if (lockedOut.get(node.owner()) instanceof Integer millis
+          && Paths.looksNumbered(node.path())) {
+        // Its client is told "expired" at once, and would take a lock with it in its next session.
+        tree.deleteNode(node.path(), firstZxid);
+        trustedMillis = Math.max(trustedMillis, millis);
+        warnings.add(
+            "the sequential ephemerals of those sessions are left out, and an export waits for their timeouts");
       }
     }
     return tree;

@@ -14,6 +14,7 @@ import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.transfer.Leap;
+import io.signalbox.server.transfer.Move;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,8 +104,8 @@ public final class ExportCommand implements Runnable {
         exportStore(export, partial, report);
       } else {
         write(export, readBackup(backup, export, report), partial, report);
+        putInPlace(partial);
       }
-      PrivateFiles.putInPlace(partial, folder);
       report.say("Exported " + summary);
       export.warnings().forEach(Report::warn);
     } catch (IOException failure) {
@@ -117,15 +118,27 @@ public final class ExportCommand implements Runnable {
       Runnable copy = () -> write(export, readStore(target, export, report), partial, report);
       if (isRehearsal) {
         copy.run();
+        putInPlace(partial);
       } else if (target.watchForServers().getAsBoolean()) {
         throw new CommandFailure(
             "a server is running, and ZooKeeper would lack what it serves from now on. Stop every"
                 + " server, or give --rehearsal if no client will use this export");
       } else {
-        target.stopForMove().during(copy);
+        Move move = target.stopForMove();
+        move.during(copy);
+        move.during(() -> putInPlace(partial));
         report.say(
             "The store is stopped. Until ZooKeeper has served, 'signalbox reopen' takes that back");
       }
+    }
+  }
+
+  private void putInPlace(Path partial) {
+    Path folder = dataDirectory.resolve(DataFiles.FOLDER);
+    try {
+      PrivateFiles.putInPlace(partial, folder);
+    } catch (IOException failure) {
+      throw new CommandFailure("cannot write " + folder, failure);
     }
   }
 

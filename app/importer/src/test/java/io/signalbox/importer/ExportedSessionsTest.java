@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.server.auth.ZooKeeperPasswords;
+import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.tenants.Eviction;
 import io.signalbox.server.transfer.Item;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileSnap;
@@ -64,6 +66,25 @@ class ExportedSessionsTest {
   }
 
   @Test
+  void butItsPlacesInQueuesAreNot() throws IOException {
+    export.add(node("/member", ID, Lifespan.UNLIMITED, 0));
+    export.add(node("/lock-0000000003", ID, Lifespan.UNLIMITED, 0));
+
+    assertThat(exportedTree(2).getEphemerals(ID)).containsExactly("/member");
+    assertThat(export.trustInOmittedLocks()).hasMillis(4000);
+  }
+
+  @Test
+  void aContainerKeepsItsKindAndTheNamesThatAnUndoHasSkipped() throws IOException {
+    export.add(node("/queue", 0, Lifespan.ofContainer(1000), 3));
+
+    DataTree tree = exportedTree(1);
+
+    assertThat(tree.getContainers()).containsExactly("/queue");
+    assertThat(tree.getNode("/queue").stat.getCversion()).isEqualTo(1003);
+  }
+
+  @Test
   void aSnapshotCanBeReadHoweverZooKeepersLibraryWasSetUp() throws IOException {
     Nodes.builtInPaths().forEach(path -> export.add(Item.Node.builtIn(path)));
     export.add(new Item.Session(ID, true, 4000, ZooKeeperPasswords.of(ID)));
@@ -77,6 +98,37 @@ class ExportedSessionsTest {
     }
 
     assertThat(sessions).containsOnlyKeys(ID);
+  }
+
+  private static Item node(String path, long owner, Lifespan lifespan, long counter) {
+    return new Item.Node(
+        path, null, ZooDefs.Ids.OPEN_ACL_UNSAFE, owner, lifespan, 1, 1, 1, 0, 0, 0, 0, counter, 0);
+  }
+
+  private DataTree exportedTree(int nodes) throws IOException {
+    ZooKeeperLibrary.configure();
+    Nodes.builtInPaths().forEach(path -> export.add(Item.Node.builtIn(path)));
+    export.add(
+        new Item.Node(
+            "/",
+            null,
+            ZooDefs.Ids.OPEN_ACL_UNSAFE,
+            0,
+            Lifespan.UNLIMITED,
+            0,
+            0,
+            1,
+            0,
+            0,
+            0,
+            0,
+            nodes,
+            nodes + 1));
+    export.add(new Item.Session(ID, true, 4000, new byte[16]));
+    export.write(100, folder);
+    DataTree tree = new DataTree();
+    new FileSnap(folder.toFile()).deserialize(tree, new HashMap<>());
+    return tree;
   }
 
   private Set<Long> exported(Item.Session session) throws IOException {

@@ -135,7 +135,8 @@ class AncestryTest {
     rig.server(0).cleaner().onThrow(thrown::add);
     rig.server(0).pause();
     Branching.afterSetBack(
-        ChangeStreamTest.blockingStore(rig, rig.clientLoop), Long.MAX_VALUE,
+        ChangeStreamTest.blockingStore(rig, rig.clientLoop),
+        Long.MAX_VALUE,
         false,
         40_000,
         NOW,
@@ -168,7 +169,8 @@ class AncestryTest {
   private static int setBack(Rig rig) {
     rig.server(0).kill();
     Branching.afterSetBack(
-        ChangeStreamTest.blockingStore(rig, rig.clientLoop), Long.MAX_VALUE,
+        ChangeStreamTest.blockingStore(rig, rig.clientLoop),
+        Long.MAX_VALUE,
         false,
         40_000,
         NOW,

@@ -11,6 +11,7 @@ import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.times;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.server.archive.BackupUndo;
 import io.signalbox.server.archive.Deletions;
@@ -63,6 +64,35 @@ class BackupUndoTest {
 
     assertThat(submit("next")).isGreaterThan(last);
     assertThat(jobs()).containsExactly("job0", "job1", "next");
+  }
+
+  @Test
+  void aContainerThatAKilledRunHasLeftEmptyGoesAfterAnHour() {
+    client.must(Client.container("/box"), create("/box/a", PERSISTENT));
+    backUp();
+    deleteAll("/box");
+    var undo =
+        new BackupUndo(
+            ChangeStreamTest.blockingStore(rig, rig.clientLoop),
+            new BackupReader(new ByteArrayInputStream(file.toByteArray())),
+            "/box",
+            "/box",
+            () -> Instant.EPOCH.plus(rig.now().minusMinutes(59)));
+    assertThatThrownBy(
+            () ->
+                undo.run(
+                    OPERATOR,
+                    _ -> {
+                      if (children("/").contains("box")) {
+                        throw new IllegalStateException("killed");
+                      }
+                    }))
+        .hasMessage("killed");
+
+    rig.runFor(Duration.ofSeconds(50));
+    assertThat(children("/")).contains("box");
+    rig.runFor(Duration.ofSeconds(30));
+    assertThat(children("/")).doesNotContain("box");
   }
 
   @Test

@@ -10,17 +10,25 @@ import static io.signalbox.server.Client.times;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Outcome;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.schema.Ancestry;
+import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.Margin;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.SequentialName;
 import io.signalbox.server.transfer.BackupNote;
 import io.signalbox.server.transfer.Branching;
+import io.signalbox.server.transfer.Leap;
+import io.signalbox.server.tree.PutBack;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No name and no version of lost history is given out again. */
 class LostNumbersTest {
@@ -54,6 +62,72 @@ class LostNumbersTest {
     assertThat(next.getCversion()).isGreaterThan(lost.getCversion());
     assertThat(client.call(exists("/jobs", false)).stat()).isEqualTo(next);
     assertThat(client.call(setAcl("/jobs")).stat().getAversion()).isEqualTo(next.getAversion() + 1);
+  }
+
+  @Test
+  void noForceTakesANamePastAnIntOrSkipsLessUnderOtherParents() {
+    rig.connect(0).must(create("/high", PERSISTENT));
+    raiseCounter(rig, "/high", Integer.MAX_VALUE - 500_000);
+    long last = Integer.MAX_VALUE - 500_000;
+    for (int server = 0; server < 3; ) {
+      OldDisk disk = new OldDisk(rig);
+      rig.server(server).kill();
+      server = disk.forceAndServe();
+      Client client = rig.connect(server);
+      long next = SequentialName.of(client.call(create("/high/", SEQUENTIAL)).path()).number();
+
+      assertThat(next).isBetween(last + 50_000, (long) Integer.MAX_VALUE);
+      assertThat(client.call(create("/", SEQUENTIAL)).path())
+          .isGreaterThan("/%010d".formatted(server * 1_000_000));
+      last = next;
+    }
+  }
+
+  static void raiseCounter(Rig rig, String path, long counter) {
+    var store = ChangeStreamTest.blockingStore(rig, rig.clientLoop);
+    var quotas = store.newQuotaCache();
+    List<PutBack> raise = List.of(PutBack.raising(path, counter));
+    assertThat(
+            store.tryToCommit(
+                store.look(ReadView::version),
+                List.of(view -> PutBack.transaction(raise, Author.REAPER, 0, view, quotas))))
+        .hasOnlyElementsOfType(Outcome.Committed.class);
+  }
+
+  /** Marks the store as if it had lost a history of 1,000 versions just now. */
+  static void noteALoss(Rig rig) {
+    Ancestry tree =
+        ChangeStreamTest.blockingStore(rig, rig.clientLoop).look(Ancestry::in).orElseThrow();
+    var forks =
+        tree.forked(rig.store.newestVersion(), Ancestry.Cause.LOSS, 1, 1000, Instant.EPOCH).forks();
+    rig.commit(
+        new Ancestry(tree.tree(), tree.branch(), tree.year(), 0, forks, tree.nameOffsets())::write);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A margin for any storm would use up all names in four hours",
+      withExceptions = AssertionError.class)
+  void evenTenMinutesAtTheTopRateAreCleared() {
+    assertThat(Margin.over(Duration.ofMinutes(10))).isGreaterThan(600L * 150_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The backup cannot know how many there were",
+      withExceptions = AssertionError.class)
+  void aRestoreClearsTwoForcesOfWhichItKnowsNothing() {
+    Instant backedUp = Instant.EPOCH.plus(rig.now());
+    for (int server = 0; server < 2; ) {
+      OldDisk disk = new OldDisk(rig);
+      rig.server(server).kill();
+      rig.runFor(Duration.ofMinutes(7));
+      server = disk.forceAndServe();
+    }
+
+    assertThat(
+            Leap.over(0, Duration.between(backedUp, Instant.EPOCH.plus(rig.now()))).counterMargin())
+        .isGreaterThan(ancestry().namesSkipped());
   }
 
   @Test

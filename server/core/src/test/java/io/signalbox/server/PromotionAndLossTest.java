@@ -134,6 +134,32 @@ class PromotionAndLossTest {
   }
 
   @Test
+  void andTheNamesThatAnUndoHasSkippedInAContainer() {
+    old.must(Client.container("/queue"));
+    LostNumbersTest.raiseCounter(regions.primary, "/queue", 90_000_000);
+    old.must(create("/queue/", SEQUENTIAL));
+    regions.catchUp().second.server(0).kill();
+    regions.second.commit(into -> StoredFormat.mark(Release.FORMAT_0_4, into));
+
+    regions.promote();
+
+    assertThat(new Copy(regions.second).finish().node("/queue").childrenCreated())
+        .isGreaterThan(90_000_000);
+  }
+
+  @Test
+  void noNameIsTakenPastAnInt() {
+    LostNumbersTest.raiseCounter(regions.primary, "/jobs", Integer.MAX_VALUE - 6_000_000);
+    regions.catchUp().second.runFor(ofSeconds(1));
+    String given = old.call(create("/jobs/", SEQUENTIAL)).path();
+
+    regions.force(Duration.ZERO);
+
+    assertThat(regions.second.connect(0).call(create("/jobs/", SEQUENTIAL)).path())
+        .isStrictlyBetween(given, "/jobs/" + Integer.MAX_VALUE);
+  }
+
+  @Test
   void aStormThatBeganAfterTheLinkWasCutIsCleared() {
     regions.second.runFor(Duration.ofMinutes(4));
     regions.force(Duration.ZERO);

@@ -1,6 +1,4 @@
 package io.signalbox.server;
-import io.signalbox.server.transfer.Branching;
-import java.time.Instant;
 
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.create;
@@ -19,7 +17,9 @@ import io.signalbox.contract.Restart;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.server.transfer.Branching;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -93,7 +93,8 @@ class SetBackStoreTest {
 
     int server = rig.startServer();
     assertThat(holder.connect(server)).isFalse();
-    assertThat(rig.connect(server).call(create("/n-", Client.SEQUENTIAL)).path()).isGreaterThan(lock);
+    assertThat(rig.connect(server).call(create("/n-", Client.SEQUENTIAL)).path())
+        .isGreaterThan(lock);
   }
 
   @Test
@@ -105,7 +106,8 @@ class SetBackStoreTest {
     disk.add(new Restart(rig.store.newestVersion()).sign(1));
     String given = rig.connect(0).call(create("/n-", Client.SEQUENTIAL)).path();
 
-    assertThat(rig.connect(restore(disk)).call(create("/n-", Client.SEQUENTIAL)).path()).isGreaterThan(given);
+    assertThat(rig.connect(restore(disk)).call(create("/n-", Client.SEQUENTIAL)).path())
+        .isGreaterThan(given);
   }
 
   @Test
@@ -191,7 +193,13 @@ class SetBackStoreTest {
   }
 
   private boolean settle(long restoredTo) {
-    return Branching.afterSetBack(ChangeStreamTest.blockingStore(rig, rig.clientLoop), restoredTo, false, 40_000, Instant.EPOCH.plus(rig.now()), (_, alone) -> alone);
+    return Branching.afterSetBack(
+        ChangeStreamTest.blockingStore(rig, rig.clientLoop),
+        restoredTo,
+        false,
+        40_000,
+        Instant.EPOCH.plus(rig.now()),
+        (_, alone) -> alone);
   }
 
   private void putBack(List<Mutation> backup) {

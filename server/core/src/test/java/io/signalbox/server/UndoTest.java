@@ -84,6 +84,20 @@ class UndoTest {
   }
 
   @Test
+  void noNodeGetsAVersionOfLostHistory() {
+    LostNumbersTest.noteALoss(rig);
+    culprit.must(delete(job(0)), delete(job(1)), create(job(1), PERSISTENT));
+
+    run(undo("/q", culprits, true));
+
+    for (int job = 0; job < 2; job++) {
+      assertThat(worker.call(get(job(job), false)).text()).isEqualTo("job" + job);
+      assertThat(worker.call(exists(job(job), false)).stat().getVersion()).isGreaterThan(1000);
+    }
+    assertThat(worker.call(exists(job(0), false)).stat().getAversion()).isGreaterThan(1000);
+  }
+
+  @Test
   void aChoiceByTimeLeavesLaterDeletionsAlone() {
     long zxid = worker.call(delete(job(0))).zxid();
     worker.must(delete(job(1)));

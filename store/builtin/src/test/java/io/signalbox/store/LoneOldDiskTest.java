@@ -36,10 +36,12 @@ class LoneOldDiskTest {
 
   @Test
   void orIfItsFilesAreCopiesOfWhichItsMachineKnowsNothing() {
-    startOnACopy(3, () -> {
-      cluster.losePower(0);
-      cluster.marks[0].noteCopiedDisk();
-    });
+    startOnACopy(
+        3,
+        () -> {
+          cluster.losePower(0);
+          cluster.marks[0].noteCopiedDisk();
+        });
 
     assertThat(scan(Loss.KEYS)).hasSize(1);
   }

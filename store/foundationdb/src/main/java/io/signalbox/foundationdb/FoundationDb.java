@@ -1,5 +1,4 @@
 package io.signalbox.foundationdb;
-import java.util.OptionalLong;
 
 import com.apple.foundationdb.Database;
 import com.apple.foundationdb.FDB;
@@ -13,6 +12,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;

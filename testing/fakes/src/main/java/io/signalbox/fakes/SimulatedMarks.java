@@ -15,16 +15,24 @@ public final class SimulatedMarks implements Function<String, Mark> {
     Mark mark = marks.computeIfAbsent(name, _ -> Mark.inHeap());
     return new Mark() {
       @Override
-      public long get(int slot) { return mark.get(slot); }
+      public long get(int slot) {
+        return mark.get(slot);
+      }
 
       @Override
-      public void set(int slot, long value) { mark.set(slot, value); }
+      public void set(int slot, long value) {
+        mark.set(slot, value);
+      }
 
       @Override
-      public boolean isDiskACopy() { return isDiskACopy; }
+      public boolean isDiskACopy() {
+        return isDiskACopy;
+      }
 
       @Override
-      public void adoptDisk() { isDiskACopy = false; }
+      public void adoptDisk() {
+        isDiskACopy = false;
+      }
     };
   }
 

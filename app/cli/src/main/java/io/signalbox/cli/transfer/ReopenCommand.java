@@ -2,11 +2,7 @@ package io.signalbox.cli.transfer;
 
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.store.ClusterOptions;
-import io.signalbox.server.schema.Ancestry;
-import io.signalbox.server.transfer.Branching;
 import io.signalbox.server.transfer.Move;
-import java.nio.file.Path;
-import java.time.Instant;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

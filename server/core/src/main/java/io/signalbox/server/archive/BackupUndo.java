@@ -14,6 +14,7 @@ import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.SequentialName;
+import io.signalbox.server.schema.VersionSkips;
 import io.signalbox.server.transfer.BackupReader;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Item;
@@ -82,6 +83,7 @@ public final class BackupUndo {
   private final long backupMillis;
   private final int ephemerals;
   private final NameOffsets offsets;
+  private final VersionSkips lost;
   private final boolean maySetLifespans;
   private final QuotaCache quotas;
   private final Map<String, Decision> decisions = new LinkedHashMap<>();
@@ -118,6 +120,7 @@ public final class BackupUndo {
     }
     maySetLifespans = state.format() >= Release.FORMAT_0_5;
     offsets = store.look(view -> NameOffsets.in(view.get(ChangeStream.markers())));
+    lost = store.look(view -> VersionSkips.in(view.get(ChangeStream.markers())));
     quotas = store.newQuotaCache();
   }
 
@@ -231,8 +234,8 @@ public final class BackupUndo {
       Spare spare = spareOf(path, old, nowMillis, Long.MAX_VALUE);
       var numbers =
           new Highest(
-              above(old.numbers().version(), nowMillis),
-              above(old.numbers().aversion(), nowMillis),
+              above(old.numbers(lost).version(), nowMillis),
+              above(old.numbers(lost).aversion(), nowMillis),
               spare.first + spare.count);
       PutBack step = old.creation(place, numbers, old.state().children().count() > 0, null);
       return new Decision(

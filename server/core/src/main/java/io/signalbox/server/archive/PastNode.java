@@ -3,6 +3,7 @@ package io.signalbox.server.archive;
 import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.Lifespan;
 import io.signalbox.server.schema.Node;
+import io.signalbox.server.schema.VersionSkips;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Items;
 import io.signalbox.server.tree.PutBack;
@@ -50,6 +51,11 @@ record PastNode(Node state, @Nullable Author creator) {
 
   Highest numbers() {
     return new Highest(state.content().version(), identity().aversion(), state.nextName());
+  }
+
+  /** The same, with the versions that it may have had in lost history. */
+  Highest numbers(VersionSkips lost) {
+    return new Highest(lost.highestVersion(state), lost.highestAclVersion(state), state.nextName());
   }
 
   PastNode numbered(Highest numbers) {

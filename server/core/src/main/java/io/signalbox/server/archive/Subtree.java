@@ -4,6 +4,7 @@ import io.signalbox.server.archive.PastNode.Highest;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.NodeChange;
 import io.signalbox.server.schema.Paths;
+import io.signalbox.server.schema.VersionSkips;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Items;
 import io.signalbox.server.transfer.TransferFailure;
@@ -18,6 +19,7 @@ import java.util.stream.Collectors;
 /** The nodes at and under one path, in memory: a base's, and then as each change leaves them. */
 public final class Subtree {
   private final String root;
+  private final VersionSkips lost;
   private final Map<String, PastNode> nodes = new HashMap<>();
 
   /** Of the nodes that have been deleted, unless theirs were all zero. */
@@ -29,6 +31,11 @@ public final class Subtree {
   private Optional<Item> rules = Optional.empty();
 
   Subtree(String root) {
+    this(root, VersionSkips.NONE);
+  }
+
+  Subtree(String root, VersionSkips lost) {
+    this.lost = lost;
     this.root = root;
   }
 
@@ -56,7 +63,7 @@ public final class Subtree {
   /** Of all the nodes that have been at the path since the base. */
   Highest highestAt(String path) {
     Highest deleted = highestOfDeleted.getOrDefault(path, Highest.NONE);
-    return nodes.get(path) instanceof PastNode node ? deleted.max(node.numbers()) : deleted;
+    return nodes.get(path) instanceof PastNode node ? deleted.max(node.numbers(lost)) : deleted;
   }
 
   /** Saves memory: {@link #highestAt} will be asked only for these paths. */
@@ -93,8 +100,8 @@ public final class Subtree {
       nodes.put(path, before.with(after));
     } else {
       nodes.remove(path);
-      if (!before.numbers().equals(Highest.NONE) && isOfInterest.test(path)) {
-        highestOfDeleted.merge(path, before.numbers(), Highest::max);
+      if (!before.numbers(lost).equals(Highest.NONE) && isOfInterest.test(path)) {
+        highestOfDeleted.merge(path, before.numbers(lost), Highest::max);
       }
     }
     if (change.changesParent()

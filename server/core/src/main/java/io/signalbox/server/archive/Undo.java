@@ -13,6 +13,7 @@ import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StreamPosition;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.UndoNote;
+import io.signalbox.server.schema.VersionSkips;
 import io.signalbox.server.transfer.BlockingStore;
 import io.signalbox.server.transfer.Progress;
 import io.signalbox.server.transfer.TransferFailure;
@@ -139,7 +140,8 @@ public final class Undo {
     this.stream = archive.stream();
     this.branch = archive.branch();
     Subtree source = new Subtree(request.path);
-    Subtree target = new Subtree(request.isInPlace() ? request.widePath() : request.to);
+    VersionSkips lost = store.look(view -> VersionSkips.in(view.get(ChangeStream.markers())));
+    Subtree target = new Subtree(request.isInPlace() ? request.widePath() : request.to, lost);
     Subtree original =
         request.isInPlace() || !request.choice.isMade() ? target : new Subtree(request.widePath());
     List<Gap> gaps = archive.gapsAfter(request.zxid);

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * no counter can be raised: under parents that do not exist yet, or under all in one transaction.
  * Servers have it as a marker. Those of 0.4 pass over that, so it needs the format of 0.5.
  *
- * @param steps in the order of their zxids, and so of their offsets
+ * @param steps in the order of their zxids
  */
 public record NameOffsets(List<Step> steps) {
   public static final NameOffsets NONE = new NameOffsets(List.of());
@@ -50,9 +50,23 @@ public record NameOffsets(List<Step> steps) {
     steps.stream()
         .filter(it -> it.afterZxid > afterZxid)
         .forEach(it -> next.add(new Step(it.afterZxid, it.offset + names)));
-    if (next.size() > MAX_STEPS) {
+    return fewOf(next);
+  }
+
+  /** These, with another offset for the parents that have this very czxid. */
+  public NameOffsets with(long czxid, long offset) {
+    List<Step> next = new ArrayList<>();
+    steps.stream().filter(it -> it.afterZxid < czxid - 1).forEach(next::add);
+    next.add(new Step(czxid - 1, offset));
+    next.add(new Step(czxid, of(czxid + 1)));
+    steps.stream().filter(it -> it.afterZxid > czxid).forEach(next::add);
+    return fewOf(next);
+  }
+
+  private static NameOffsets fewOf(List<Step> next) {
+    while (next.size() > MAX_STEPS) {
       Step oldest = next.removeFirst();
-      next.set(0, new Step(oldest.afterZxid, next.getFirst().offset));
+      next.set(0, new Step(oldest.afterZxid, Math.max(oldest.offset, next.getFirst().offset)));
     }
     return new NameOffsets(List.copyOf(next));
   }

@@ -27,16 +27,24 @@ public record VersionSkips(List<Skip> skips, NameOffsets names) {
   }
 
   public int nextVersion(Node node) {
+    return Node.nextVersion(highestVersion(node));
+  }
+
+  /** The highest that it may have had, in lost history too. */
+  public int highestVersion(Node node) {
     int version = node.content().version();
-    return Node.nextVersion(
-        (int) (version + Margin.stepFrom(version, since(node.content().mzxid()))));
+    return (int) (version + Margin.stepFrom(version, since(node.content().mzxid())));
+  }
+
+  public int nextAclVersion(Node node) {
+    return Node.nextVersion(highestAclVersion(node));
   }
 
   /** No zxid tells when an ACL was set. They are set so seldom that a floor will do. */
-  public int nextAclVersion(Node node) {
+  public int highestAclVersion(Node node) {
     int version = node.identity().aversion();
     int floor = skippedInTheLifeOf(node);
-    return Node.nextVersion(floor == 0 ? version : Math.max(version, floor));
+    return floor == 0 ? version : Math.max(version, floor);
   }
 
   /** For a Stat. The cversion of a parent counts the names that an offset has skipped under it. */

@@ -17,6 +17,7 @@ import io.signalbox.server.schema.StandbyTable.Verdict;
 import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.transfer.BlockingStore;
+import io.signalbox.server.transfer.HighCounters;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Leap;
 import io.signalbox.server.transfer.Progress;
@@ -39,7 +40,7 @@ record Opening(
     RandomGenerator random,
     Consumer<Progress> progress) {
 
-  /** An offset takes no time, but cannot spare a counter that is near 2^31. */
+  /** An offset needs no write for each node, but can spare only a few that are near 2^31. */
   private static final long MAX_OFFSET = Margin.over(Duration.ofHours(1));
 
   void run(Instant now) {
@@ -92,14 +93,21 @@ record Opening(
             parent, state.zxid(), isWhole ? Ancestry.Cause.HANDOVER : Ancestry.Cause.LOSS, now);
     long lacking = leap.counterMargin() - Draft.LEAD.counterMargin();
     if (format < Release.FORMAT_0_5) {
-      raiseCounters(lacking, Draft.LEAD.counterMargin(), parent.nameOffsets());
+      raiseCounters(lacking, Draft.LEAD.counterMargin(), parent.nameOffsets(), true);
       return branch.with(NameOffsets.NONE);
     }
     // The note of a rehearsal must not keep both clusters of a planned promotion down for long.
     // After a loss, the offset is all that an unused container gets.
     long offset = isWhole ? lacking : Math.clamp(lacking, Draft.LEAD.counterMargin(), MAX_OFFSET);
-    raiseCounters(lacking - offset, Draft.LEAD.counterMargin() + offset, NameOffsets.NONE);
     Ancestry ahead = new Leap(0, offset).skippingNames(branch, NameOffsets.EVERY_PARENT, format);
+    if (!isWhole) {
+      HighCounters high = new HighCounters(branch.nameOffsets());
+      store.forEachNode(
+          it -> high.note(it.czxid(), it.childrenCreated() + it.lifespan().firstName()));
+      ahead = ahead.with(high.sparedBy(ahead.nameOffsets()));
+    }
+    raiseCounters(
+        lacking - offset, Draft.LEAD.counterMargin() + offset, ahead.nameOffsets(), false);
     // Parents that never arrived have no counter to raise.
     return new Leap(0, isWhole ? 0 : leap.counterMargin() - offset)
         .skippingNames(ahead, state.zxid(), format);
@@ -125,18 +133,21 @@ record Opening(
   /**
    * Adds so much to each, or more if a fast parent needs that beyond what it skips already.
    *
-   * @param folded the primary's offsets, if this store's format has none
+   * @param folds whether the offsets and first names go into the counters, since this store's
+   *     format has neither
    */
-  private void raiseCounters(long lacking, long skipped, NameOffsets folded) {
+  private void raiseCounters(long lacking, long skipped, NameOffsets offsets, boolean folds) {
     State state = replica.state();
     List<Batch> raises = new ArrayList<>();
     Consumer<Item.Node> visit =
         node -> {
           long byPace = replica.paces().namesIn(state.loss().millis(), node.path());
           Leap leap = new Leap(0, Math.max(0, Math.max(lacking, byPace - skipped)));
-          long by =
-              ((Item.Node) leap.raise(Leap.addOffset(node, folded))).childrenCreated()
-                  - node.childrenCreated();
+          Item.Node named = (Item.Node) Leap.addOffset(node, offsets);
+          long by = ((Item.Node) leap.raise(named)).childrenCreated() - named.childrenCreated();
+          if (folds) {
+            by += named.childrenCreated() - node.childrenCreated() + node.lifespan().firstName();
+          }
           if (by > 0) {
             var raise =
                 new NodeChange(
@@ -149,7 +160,7 @@ record Opening(
             progress.accept(new Progress("Reading counters", raises.size(), 0));
           }
         };
-    if (lacking > 0 || !folded.steps().isEmpty()) {
+    if (lacking > 0 || folds) {
       store.forEachNode(visit);
     } else {
       store.forEachNode(replica.paces().parents(), (_, node) -> node.ifPresent(visit));

@@ -1,5 +1,4 @@
 package io.signalbox.server.transfer;
-import java.util.Optional;
 
 import io.signalbox.contract.Limits;
 import io.signalbox.contract.Loss;
@@ -15,6 +14,7 @@ import io.signalbox.server.schema.StoredFormat;
 import io.signalbox.server.schema.TransactionBuilder;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
@@ -94,7 +94,8 @@ public record Branching(Leap leap, Ancestry ancestry, int longestTimeoutMillis) 
    * @param clear gives the leap that also clears what else has been served of that tree
    */
   public static boolean afterSetBack(
-      BlockingStore store, long toZxid,
+      BlockingStore store,
+      long toZxid,
       boolean zxidsWentBack,
       int maxTimeoutMillis,
       Instant now,

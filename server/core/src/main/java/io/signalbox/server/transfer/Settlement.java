@@ -8,6 +8,7 @@ import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.Losses;
+import io.signalbox.server.schema.NameOffsets;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.StandbyTable;
 import io.signalbox.server.schema.StoredFormat;
@@ -86,7 +87,7 @@ public final class Settlement {
   }
 
   private void plan(long keptMillis) {
-    record Plan(Branching branching, boolean isLocked, int format) {}
+    record Plan(Branching branching, boolean isLocked, int format, NameOffsets offsets) {}
     // Versions that go by time also jump at each of the store's recoveries.
     Duration lost = Duration.ofMillis(Math.max(0, now.toEpochMilli() - keptMillis));
     long jumped =
@@ -101,22 +102,36 @@ public final class Settlement {
             new Plan(
                 Branching.afterLoss(view, cause.keptZxid(), keptMillis, now, widen),
                 isLocked(view),
-                formatOf(view)),
+                formatOf(view),
+                NameOffsets.in(view.get(ChangeStream.markers()))),
         plan -> {
           Runnable finish = () -> finish(Optional.of(plan.branching).filter(_ -> !plan.isLocked));
           Runnable raise =
-              plan.isLocked || plan.format >= Release.FORMAT_0_5
+              plan.isLocked
                   ? finish
-                  : () ->
-                      new TreePass(access, store)
-                          .raiseCounters(
-                              plan.branching.leap(), cause.lastZxid(), this::isOpen, finish);
+                  : plan.format >= Release.FORMAT_0_5
+                      ? () -> spareHighCounters(plan.branching, plan.offsets)
+                      : () ->
+                          new TreePass(access, store)
+                              .raiseCounters(
+                                  plan.branching.leap(), cause.lastZxid(), this::isOpen, finish);
           if (plan.isLocked || (cause instanceof SetBack it && !it.zxidsWentBack)) {
             raise.run();
           } else {
             access.skipPast(plan.branching.aboveZxid(), raise);
           }
         });
+  }
+
+  private void spareHighCounters(Branching all, NameOffsets before) {
+    HighCounters high = new HighCounters(before);
+    new TreePass(access, store)
+        .forEachNode(
+            it -> high.note(it.identity().czxid(), it.nextName()),
+            () -> {
+              Ancestry spared = all.ancestry().with(high.sparedBy(all.ancestry().nameOffsets()));
+              finish(Optional.of(new Branching(all.leap(), spared, all.longestTimeoutMillis())));
+            });
   }
 
   private void finish(Optional<Branching> branching) {

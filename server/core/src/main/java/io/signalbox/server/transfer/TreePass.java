@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** Goes through a tree that serves nobody, with only a few thousand paths in memory at a time. */
@@ -39,17 +40,21 @@ final class TreePass extends SubtreeWalk.Part<TreePass> {
   /** Finds the latest mtime, which is zero if no client has written. */
   void findLastWrite(LongConsumer done) {
     AtomicLong newest = new AtomicLong();
+    forEachNode(
+        it -> newest.accumulateAndGet(it.content().mtime(), Math::max),
+        () -> done.accept(newest.get()));
+  }
+
+  void forEachNode(Consumer<Node> visit, Runnable done) {
     forEachPortion(
         (paths, next) ->
             access.lookAfresh(
                 view -> paths.stream().map(view::node).toList(),
                 nodes -> {
-                  nodes.stream()
-                      .filter(Node::exists)
-                      .forEach(it -> newest.accumulateAndGet(it.content().mtime(), Math::max));
+                  nodes.stream().filter(Node::exists).forEach(visit);
                   next.run();
                 }),
-        () -> done.accept(newest.get()));
+        done);
   }
 
   /**

@@ -17,6 +17,7 @@ import io.signalbox.server.schema.SequentialName;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.UndoNote;
 import io.signalbox.server.schema.WatchFilter;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,9 @@ public record PutBack(
     boolean overwrites,
     boolean awaitsChildren,
     @Nullable String formerPath) {
+  /** After this long a container waits no more for an undo, which may have been killed. */
+  private static final Duration TIME_FOR_CHILDREN = Duration.ofHours(1);
+
   /** One that only raises the counter of a node which is there. */
   public static PutBack raising(String path, long counter) {
     return new PutBack(
@@ -82,7 +86,11 @@ public record PutBack(
     TransactionBuilder builder = txn.finish(false);
     for (PutBack node : nodes) {
       if (node.awaitsChildren && node.lifespan.isContainer()) {
-        view.tables().candidates().remove(Candidate.drafted(node.path, node.lifespan), builder);
+        Candidate candidate = Candidate.drafted(node.path, Lifespan.CONTAINER);
+        view.tables().candidates().remove(candidate, builder);
+        view.tables()
+            .candidates()
+            .add(candidate.dated(nowMillis + TIME_FOR_CHILDREN.toMillis()), builder);
       }
     }
     return builder;

@@ -41,7 +41,10 @@ final class CrashMark {
     return isCurrent ? mark.get(HEIR) : Incarnation.UNNUMBERED;
   }
 
-  /** Whether the recovered log is an earlier state of one that a process on this machine had. A copy that the machine knows nothing of is taken for one. */
+  /**
+   * Whether the recovered log is an earlier state of one that a process on this machine had. A copy
+   * that the machine knows nothing of is taken for one.
+   */
   boolean showsOldDisk() {
     long known = mark.get(SYNCED_ROUND);
     return log.last().round() > 0 && (known == 0 ? mark.isDiskACopy() : log.last().round() < known);
