@@ -136,6 +136,11 @@ public interface Link {
     return Place.ORDINARY;
   }
 
+  /** Whether it has TLS, whose handshake no mere relay can replay. Ask after a frame. */
+  default boolean isEncrypted() {
+    return false;
+  }
+
   /** The other end. */
   Address peer();
 
@@ -148,7 +153,9 @@ public interface Link {
   enum Place {
     ORDINARY,
     /** Peers that the port has just turned away may need it more than a newcomer. */
-    SCARCE
+    SCARCE,
+    /** None. The peers that have no place take turns at a few, and the port soon takes it back. */
+    BORROWED
   }
 
   /** What happens on a link. */

@@ -29,11 +29,14 @@ final class AddressQuota {
   private final LongSupplier maxInAll;
   private final Map<InetAddress, Integer> open = new HashMap<>();
   private final LogRateLimiter logLimiter = new LogRateLimiter();
+  private final IntSupplier maxBorrowed;
   private long openInAll;
+  private int borrowed;
   private long fullNanos = System.nanoTime() - SCARCITY.toNanos();
   private long refusedNanos = System.nanoTime() - REFUSAL_MEMORY.toNanos();
 
-  AddressQuota(Loop loop, IntSupplier maxSockets, LongSupplier maxInAll) {
+  AddressQuota(Loop loop, IntSupplier maxSockets, LongSupplier maxInAll, IntSupplier maxBorrowed) {
+    this.maxBorrowed = maxBorrowed;
     this.maxInAll = maxInAll;
     this.loop = loop;
     this.maxSockets = maxSockets;
@@ -43,15 +46,21 @@ final class AddressQuota {
    * Counts the socket until it closes. Gives null if its address or the port has all that it may.
    */
   synchronized @Nullable Place admit(Channel socket, InetAddress from) {
-    if (!hasRoomFor(from)) {
+    boolean mayHaveMore = mayHaveMore(from);
+    if (!mayHaveMore || isFull()) {
       refusedNanos = System.nanoTime();
-      return null;
+      return mayHaveMore && borrowed < maxBorrowed.getAsInt()
+          ? give(Place.BORROWED, socket, from)
+          : null;
     }
     boolean isScarce = System.nanoTime() - fullNanos < SCARCITY.toNanos() && isNearlyFull();
-    openInAll++;
-    open.merge(from, 1, Integer::sum);
-    socket.closeFuture().addListener(_ -> loop.execute(() -> release(from)));
-    return isScarce ? Place.SCARCE : Place.ORDINARY;
+    return give(isScarce ? Place.SCARCE : Place.ORDINARY, socket, from);
+  }
+
+  private Place give(Place place, Channel socket, InetAddress from) {
+    count(place, from, 1);
+    socket.closeFuture().addListener(_ -> loop.execute(() -> count(place, from, -1)));
+    return place;
   }
 
   private boolean isNearlyFull() {
@@ -70,7 +79,7 @@ final class AddressQuota {
             || open.values().stream().anyMatch(it -> it > half));
   }
 
-  private boolean hasRoomFor(InetAddress from) {
+  private boolean mayHaveMore(InetAddress from) {
     if (open.getOrDefault(from, 0) >= maxSockets.getAsInt()) {
       if (logLimiter.isDue()) {
         LOG.warn(
@@ -81,6 +90,10 @@ final class AddressQuota {
       }
       return false;
     }
+    return true;
+  }
+
+  private boolean isFull() {
     if (openInAll >= maxInAll.getAsLong()) {
       fullNanos = System.nanoTime();
       if (logLimiter.isDue()) {
@@ -88,13 +101,18 @@ final class AddressQuota {
             "Refusing connections, since {} are open. For more, raise the limit on file descriptors",
             openInAll);
       }
-      return false;
+      return true;
     }
-    return true;
+    return false;
   }
 
-  private synchronized void release(InetAddress from) {
-    openInAll--;
-    open.compute(from, (_, count) -> count == 1 ? null : count - 1);
+  private synchronized void count(Place place, InetAddress from, int change) {
+    if (place == Place.BORROWED) {
+      borrowed += change;
+    } else {
+      openInAll += change;
+    }
+    open.merge(from, change, Integer::sum);
+    open.remove(from, 0);
   }
 }

@@ -24,7 +24,15 @@ public final class Descriptors {
   /** For the files and the links to other nodes that are opened later. */
   private static final int MAX_SPARE = 256;
 
+  /** Most are held for some 30 ms, so these do for thousands of clients a second. */
+  private static final int MAX_BORROWED = 256;
+
   private Descriptors() {}
+
+  /** How many sockets a full port for clients may lend beyond its share. */
+  static int forBorrowers() {
+    return sideShare(limit() / 2, MAX_BORROWED);
+  }
 
   /** How many sockets a port for nodes may have that have yet to send a frame. */
   static int forStrangers() {
@@ -40,7 +48,7 @@ public final class Descriptors {
   static long forClients(long openBefore, int portsForNodes) {
     long limit = limit();
     int others = portsForNodes * sideShare(limit, MAX_STRANGERS) + sideShare(limit, MAX_FOR_HTTP);
-    long left = limit - openBefore - others;
+    long left = limit - openBefore - others - forBorrowers();
     return Math.max(1, left - Math.min(MAX_SPARE, left / 4));
   }
 

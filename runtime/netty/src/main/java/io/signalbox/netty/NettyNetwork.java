@@ -38,6 +38,9 @@ public final class NettyNetwork implements Network {
   /** Accepting fails when descriptors run out, and trying again at once would only spin. */
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofSeconds(1);
 
+  /** Enough for a handshake and a login on the slowest disks. */
+  private static final Duration LOAN = Duration.ofSeconds(5);
+
   private final Transport transport;
   private final NettyLoop acceptLoop;
   private final @Nullable InetSocketAddress source;
@@ -111,6 +114,7 @@ public final class NettyNetwork implements Network {
 
   /**
    * This network, with ports at which a socket that begins with such bytes waits behind no others.
+   * A full one lends a few {@link Link.Place#BORROWED} places.
    */
   public NettyNetwork favouring(Predicate<ByteBuffer> isUrgent) {
     return with(new Bounds(bounds.linksPerAddress, bounds.links, bounds.strangers, isUrgent));
@@ -212,7 +216,11 @@ public final class NettyNetwork implements Network {
     private final List<Acceptor> acceptors;
     private final Map<String, Supplier<CompletionStage<String>>> words;
     private final AddressQuota quota =
-        new AddressQuota(acceptLoop, bounds.linksPerAddress, bounds.links);
+        new AddressQuota(
+            acceptLoop,
+            bounds.linksPerAddress,
+            bounds.links,
+            () -> bounds.isUrgent == null ? 0 : Descriptors.forBorrowers());
     private final Strangers strangers;
     private int next;
 
@@ -242,11 +250,17 @@ public final class NettyNetwork implements Network {
       NettyLoop loop = (NettyLoop) acceptor.loop();
       NettyLink link = new NettyLink(loop, peer, maxFrameBytes.getAsInt(), words);
       link.setPlace(place);
-      link.setFirstFrameListener(
-          strangers.add(
-              socket,
-              remote.getAddress(),
-              () -> loop.executeForNewSocket(peer.host(), link::abort)));
+      Runnable abort = () -> loop.executeForNewSocket(peer.host(), link::abort);
+      if (place == Link.Place.BORROWED) {
+        acceptLoop.schedule(
+            LOAN,
+            () -> {
+              if (socket.isOpen()) {
+                abort.run();
+              }
+            });
+      }
+      link.setFirstFrameListener(strangers.add(socket, remote.getAddress(), abort));
       Intake intake =
           new Intake(
               loop,

@@ -57,12 +57,21 @@ class IntakeTest {
   }
 
   @Test
-  void aPlaceThatIsFreedJustAfterARefusalIsScarce() throws Exception {
+  void aFullPortLendsAPlaceAndTakesItBack() throws Exception {
+    Network.Listener port = listen(1);
+    assertThat(speak(port).place).isEqualTo(Place.ORDINARY);
+
+    assertThat(speak(port).place).isEqualTo(Place.BORROWED);
+    assertThat(sockets.getLast().getInputStream().read()).isNegative();
+  }
+
+  @Test
+  void aPlaceThatIsFreedJustAfterThatIsScarce() throws Exception {
     Network.Listener port = listen(10);
     for (int i = 0; i < 10; i++) {
       assertThat(speak(port).place).isEqualTo(Place.ORDINARY);
     }
-    assertThat(connect(port).getInputStream().read()).isNegative();
+    assertThat(speak(port).place).isEqualTo(Place.BORROWED);
 
     sockets.getFirst().close();
     while (port.room().clients() == 0) {

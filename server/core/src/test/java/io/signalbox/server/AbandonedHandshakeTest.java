@@ -87,15 +87,13 @@ class AbandonedHandshakeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aWriteBehindAnAbandonedHandshakeForANewSessionNeverLands(boolean readsFirst) {
+    rig.network.useTls("server-2");
     rig.network.delayNewLinks("server-2", ofSeconds(5));
     assertThatItsWriteNeverLands(readsFirst);
   }
 
   /** As through a proxy that dials late, and keeps the client's close back. */
   @Test
-  @ExpectedToFail(
-      value = "It looks just like a live client's start",
-      withExceptions = AssertionError.class)
   void evenIfTheWholeConnectionWasHeldUp() {
     rig.network.cut("clients", "server-2");
     assertThatItsWriteNeverLands(false);
@@ -121,6 +119,7 @@ class AbandonedHandshakeTest {
 
   @Test
   void norDoesOneThatComesAfterAnAnswerWhichItsClientHasNotTaken() {
+    rig.network.useTls("server-2");
     Client abandoned = new Client(rig, (int) TIMEOUT.toMillis());
     abandoned.beginToConnect(2);
     abandoned.stopReading();
@@ -134,7 +133,8 @@ class AbandonedHandshakeTest {
   }
 
   @Test
-  void aNewClientThatWritesBehindAPromptHandshakeNeedsNoPing() {
+  void aNewClientWithTlsThatWritesBehindAPromptHandshakeNeedsNoPing() {
+    rig.network.useTls("server-2");
     Client eager = new Client(rig, (int) TIMEOUT.toMillis());
     eager.beginToConnect(2);
 
@@ -143,9 +143,28 @@ class AbandonedHandshakeTest {
     assertThat(rig.now().minus(eager.lastSent)).isLessThan(ofMillis(200));
   }
 
+  /** A proxy passes the handshake on and takes the answer, but holds the write and the close. */
   @Test
-  void oneThatWritesBehindALateHandshakeIsServedAtItsFirstPing() {
-    rig.network.delayNewLinks("server-2", ofSeconds(5));
+  @ExpectedToFail(
+      value = "It looks just like any client's first write",
+      withExceptions = AssertionError.class)
+  void aWriteThatAProxyHasPartedFromItsHandshakeNeverLands() {
+    Client abandoned = new Client(rig, (int) TIMEOUT.toMillis());
+    abandoned.pinging = false;
+    abandoned.connect(2);
+    rig.runFor(ofSeconds(5));
+    rig.connect(1).must(set("/route", "new"));
+
+    abandoned.send(set("/route", "old"));
+    rig.runFor(TIMEOUT);
+
+    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void anyOtherThatWritesBehindItsHandshakeIsServedAtItsFirstPing(int lateSeconds) {
+    rig.network.delayNewLinks("server-2", ofSeconds(lateSeconds));
     Client eager = new Client(rig, (int) TIMEOUT.toMillis());
     eager.beginToConnect(2);
     int write = eager.send(set("/route", "eager"));

@@ -146,6 +146,11 @@ final class SimulatedLink implements Link {
   }
 
   @Override
+  public boolean isEncrypted() {
+    return network.hasTls(local.host());
+  }
+
+  @Override
   public Address peer() {
     return other.local;
   }

@@ -70,6 +70,7 @@ final class Connection extends Inbox implements Link.Receiver {
   /** Whether its last call was a step of SASL. */
   private boolean isLoggingIn;
 
+  private boolean hasListedWatches;
   private boolean hasShortHandshake;
   private boolean hasXidOfC;
   private boolean mayBeKazoo;
@@ -162,6 +163,7 @@ final class Connection extends Inbox implements Link.Receiver {
     } else {
       liveness.noteCall(nowNanos());
       receivedCalls++;
+      hasListedWatches |= OpCode.isWatchList(opCode);
       isSettingUp = opCode == OpCode.AUTH || OpCode.isWatchList(opCode);
       if (opCode == OpCode.CLOSE_SESSION && !hasAskedToClose) {
         hasAskedToClose = true;
@@ -352,6 +354,11 @@ final class Connection extends Inbox implements Link.Receiver {
 
   boolean isLoggingIn() {
     return isLoggingIn;
+  }
+
+  /** kazoo never does. */
+  boolean hasListedWatches() {
+    return hasListedWatches;
   }
 
   boolean isInKazoosLogin() {

@@ -1,5 +1,6 @@
 package io.signalbox.server.session;
 
+import io.signalbox.runtime.Link;
 import io.signalbox.server.watch.Watcher;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -32,6 +33,11 @@ final class Departure {
     connection.registry.loop().schedule(WAIT_FOR_LOGIN, connection::flush);
   }
 
+  /** Other clients then wait for its place. */
+  private boolean isBorrowed() {
+    return connection.link.place() == Link.Place.BORROWED;
+  }
+
   private boolean isWithin(Duration wait) {
     return connection.nowNanos() - beganNanos < wait.toNanos();
   }
@@ -45,7 +51,8 @@ final class Departure {
   /** Given that its last reply has been sent. */
   boolean mayHangUp(Watcher watcher) {
     if (hangUpNanos.isEmpty()) {
-      long quietNanos = watcher.hasSubscriptions() ? QUIET.toNanos() : 0;
+      boolean mayHurry = isBorrowed() && connection.hasListedWatches();
+      long quietNanos = watcher.hasSubscriptions() && !mayHurry ? QUIET.toNanos() : 0;
       hangUpNanos = OptionalLong.of(connection.sentNanos() + quietNanos);
       long leftNanos = hangUpNanos.getAsLong() - connection.nowNanos();
       if (leftNanos > 0) {
@@ -71,6 +78,7 @@ final class Departure {
   /** Its zxid is the only way in which the client can confirm the events ahead of it. */
   private boolean wantsReply(Watcher watcher) {
     return isWithin(WAIT_FOR_REQUEST)
+        && !isBorrowed()
         && connection.callCount() == 0
         && watcher.hasEventsAfterLastReply();
   }

@@ -10,8 +10,9 @@ import java.util.OptionalLong;
  * this was its newest connection, and any later one fences it.
  *
  * <p>Nothing fences a new session, so a write that was sent ahead of its answer is held too. But a
- * live client does that at every start. So unless the answer was late, it is enough that the
- * client's machine takes it: one that has given up has closed its socket.
+ * live client with TLS does that at every start, and TLS shows that it was there when the link
+ * began. So then it is enough that its machine takes a prompt answer: one that has given up has
+ * closed its socket. Without TLS, a proxy may have held the whole connection up.
  *
  * <p>A request shows nothing, since it may have been sent behind the handshake and be as late as
  * the network likes. A ping does, and a client that waits for a reply soon sends one.
@@ -40,7 +41,9 @@ final class WriteGate {
 
   static WriteGate ofNewSession(Loop loop, Connection connection) {
     WriteGate gate = new WriteGate(loop, connection);
-    gate.awaitTaking(connection, false);
+    if (connection.link.isEncrypted()) {
+      gate.awaitTaking(connection, false);
+    }
     return gate;
   }
 
