@@ -24,7 +24,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Containers and TTL nodes, with three servers that all reap. */
 class ReapingTest {
@@ -60,9 +59,6 @@ class ReapingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its commits come on top of the grace",
-      withExceptions = AssertionError.class)
   void itDoesSoAsSoonOnSlowDisks() {
     // At some moments it is just in time.
     for (int waitMillis = 0; waitMillis < 10_000; waitMillis += 250) {

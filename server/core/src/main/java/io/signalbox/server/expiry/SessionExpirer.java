@@ -74,6 +74,7 @@ final class SessionExpirer {
   private boolean hasStarted;
   private boolean isGivingWay;
   private boolean isSlow;
+  private long consultedVersion;
 
   SessionExpirer(
       StoreContext context, StoreClock clock, NodeReaper reaper, RandomGenerator random) {
@@ -95,6 +96,11 @@ final class SessionExpirer {
   /** The clock has moved. */
   void expireDue() {
     queue.onTick();
+    if (context.transactionRunner().commitTime().nanos() > Ticker.INTERVAL.toNanos()) {
+      slices.stream()
+          .filter(slice -> slice.isOwn)
+          .forEach(slice -> reaper.reapIfDue(slice.number, consultedVersion));
+    }
   }
 
   /**
@@ -114,6 +120,7 @@ final class SessionExpirer {
 
   /** Claims some of the slices that the membership table shows to be free after so many ticks. */
   void consult(Membership membership, long version, int ticks, Shares shares) {
+    consultedVersion = version;
     if (!hasStarted) {
       hasStarted = true;
       slices.forEach(
@@ -136,6 +143,7 @@ final class SessionExpirer {
         continue;
       }
       if (claim > slice.ownClaim) {
+        slice.isOwn = false;
         slice.clearNanos = 0;
         queue.drop(slice.number);
       }
@@ -195,6 +203,7 @@ final class SessionExpirer {
   private final class Slice {
     private final int number;
     private long ownClaim;
+    private boolean isOwn;
     private boolean claiming;
     private long lookAheadNanos = LOOK_AHEAD.toNanos();
 
@@ -250,6 +259,7 @@ final class SessionExpirer {
 
     void take(long claim, long version, long sentNanos) {
       ownClaim = claim;
+      isOwn = true;
       claiming = context.loop().nowNanos() - scannedNanos + lookAheadNanos >= clearNanos;
       if (claiming) {
         scannedNanos = sentNanos;

@@ -19,6 +19,7 @@ import io.signalbox.server.txn.UnitOfWork;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,8 @@ public final class NodeReaper {
   /** Candidates read at once, and so a slice's visits in flight. */
   private static final int PAGE_CANDIDATES = 256;
 
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final StoreContext context;
   private final ReapCandidates candidates;
   private final StoreClock clock;
@@ -45,6 +48,10 @@ public final class NodeReaper {
   private final AgreedWallClock wallClock;
   private final Counter reaped;
   private final boolean[] reaping = new boolean[ExpiryIndex.SLICES];
+
+  /** By the store clock, for the first candidate that each slice's last pass has left. */
+  private final long[] nextDueNanos =
+      LongStream.generate(() -> NEVER).limit(ExpiryIndex.SLICES).toArray();
 
   public NodeReaper(
       StoreContext context, StoreClock clock, LongClock longClock, AgreedWallClock wallClock) {
@@ -62,18 +69,30 @@ public final class NodeReaper {
   public void reapSlice(int slice, long version) {
     if (!reaping[slice]) {
       reaping[slice] = true;
+      nextDueNanos[slice] = NEVER;
       new Pass(slice, version).readPage();
     }
   }
 
+  /** Goes through it again if a candidate has fallen due. Slow disks make claims seconds apart. */
+  public void reapIfDue(int slice, long version) {
+    if (nextDueNanos[slice] <= clock.nowNanos()) {
+      reapSlice(slice, version);
+    }
+  }
+
   private boolean hasAged(long versionstamp, Lifespan delay, boolean isOfLongTtl) {
+    return nanosLeft(versionstamp, delay, isOfLongTtl) <= 0;
+  }
+
+  private long nanosLeft(long versionstamp, Lifespan delay, boolean isOfLongTtl) {
     Duration wait =
         delay.equals(Lifespan.CONTAINER)
             ? context.settings().containerGrace()
             : Duration.ofMillis(Math.min(delay.ttlMillis(), Lifespan.MAX_SHORT_TTL.toMillis()));
     long ageNanos =
         isOfLongTtl ? longClock.nanosSince(versionstamp) : clock.nanosSince(versionstamp);
-    return ageNanos >= wait.toNanos();
+    return wait.toNanos() - ageNanos;
   }
 
   /**
@@ -154,9 +173,12 @@ public final class NodeReaper {
       for (Candidate candidate : page) {
         boolean isOfLongTtl =
             candidate.delay().hasLongTtl() || candidate.dateMillis() != ReapCandidates.UNDATED;
-        if (hasAged(candidate.versionstamp(), candidate.delay(), isOfLongTtl)) {
+        long leftNanos = nanosLeft(candidate.versionstamp(), candidate.delay(), isOfLongTtl);
+        if (leftNanos <= 0) {
           visits++;
           context.transactionRunner().submitShared(new Visit(this, candidate));
+        } else {
+          nextDueNanos[slice] = Math.min(nextDueNanos[slice], clock.nowNanos() + leftNanos);
         }
       }
       goOn();
