@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Locks go in time on slow disks, whatever else is to be cleared up. And the rest goes too. */
 class CleanupDeadlineTest {
@@ -232,16 +231,12 @@ class CleanupDeadlineTest {
     assertThat(children("/locks")).isZero();
   }
 
-  @ParameterizedTest
-  @CsvSource({"350, 5000", "500, 6500"})
-  void andBesideNewAclsOfItsOwnNodesInEveryStep(int syncMillis, int lateMillis) {
-    assertThatTheyGoBesideNewAcls(1, syncMillis, TIMEOUT.plusMillis(lateMillis));
+  @Test
+  void andBesideNewAclsOfItsOwnNodesInEveryStep() {
+    assertThatTheyGoBesideNewAcls(1, 350, PROMISED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The first step and the others may each lose once, which makes four commits in a row",
-      withExceptions = AssertionError.class)
   void andInTimeEvenIfACommitThenTakesASecond() {
     // Some seeds are just in time.
     for (int seed = 1; seed <= 10; seed++) {

@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
 import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes of several sessions that commit together, with one receipt, still happen exactly once. */
 class SharedReceiptTest {
@@ -89,47 +89,63 @@ class SharedReceiptTest {
     assertThat(statOf("/3").getVersion()).isZero();
   }
 
+  enum Erasure {
+    CLOSE,
+    WRITES,
+    EXPIRY
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void nothingIsRepeatedThoughTheHolderHasErasedItsReceipt(boolean byClosing) {
-    List<Integer> xids = setWhileTheHolderErasesItsReceipt(byClosing);
+  @EnumSource
+  void theOthersAreAnsweredOnceThoughTheHolderHasErasedItsReceipt(Erasure erasure) {
+    assertThatTheOthersAreAnsweredOnce(erasure, true);
+  }
 
-    for (int i = 1; i < SESSIONS; i++) {
-      assertThat(statOf("/" + i).getVersion()).isEqualTo(1);
-      if (clients.get(i).isConnected() || clients.get(i).hasReply(xids.get(i))) {
-        assertThat(clients.get(i).reply(xids.get(i)).stat()).isEqualTo(statOf("/" + i));
-      }
+  @ParameterizedTest
+  @EnumSource
+  void orHasErasedTheProofThatThereWasNone(Erasure erasure) {
+    assertThatTheOthersAreAnsweredOnce(erasure, false);
+  }
+
+  private void assertThatTheOthersAreAnsweredOnce(Erasure erasure, boolean commits) {
+    List<Client> writers =
+        IntStream.range(0, SESSIONS)
+            .mapToObj(i -> new Client(rig, i == 0 ? 4000 : 30_000))
+            .toList();
+    for (Client writer : writers) {
+      writer.connect(0);
+      writer.must(set("/", "first"));
     }
-  }
-
-  @Test
-  @ExpectedToFail("The only proof of their transaction has gone with its holder.")
-  void andTheOthersKeepTheirConnections() {
-    setWhileTheHolderErasesItsReceipt(true);
-
-    assertThat(clients.subList(1, SESSIONS)).allMatch(Client::isConnected);
-  }
-
-  private List<Integer> setWhileTheHolderErasesItsReceipt(boolean byClosing) {
-    ModelStore.Hold hold = rig.store.holdNext(Rig.touching("/0"));
-    List<Integer> xids = together(rig, clients, i -> set("/" + i, "x"));
+    Client holder = writers.getFirst();
+    rig.connect(0).must(Client.addWatch("/", false));
+    ModelStore.Hold hold = rig.store.holdNext(Rig.touching("/3").and(Rig.writesFor(holder)));
+    List<Integer> xids = together(rig, writers, i -> set("/" + i, "x"));
     rig.await(hold::hasCaught);
     rig.server(0).process().pause();
     hold.answerUnknown();
-    hold.release();
-    rig.runFor(Duration.ofMillis(50));
-    Client holder = clients.getFirst();
-    assertThat(holder.connect(1)).isTrue();
-    if (byClosing) {
-      holder.must(Client.close());
+    if (commits) {
+      hold.release();
+    }
+    // The fence lies far down the feed.
+    observer.must(Client.times(600, _ -> set("/", "v")));
+
+    if (erasure == Erasure.EXPIRY) {
+      rig.await(() -> rig.count("sessions.expired") == 1);
     } else {
-      holder.must(set("/0", "y"));
-      holder.must(set("/0", "z"));
+      assertThat(holder.connect(1)).isTrue();
+      holder.must(
+          erasure == Erasure.CLOSE
+              ? new Op[] {Client.close()}
+              : Client.times(2, _ -> set("/0", "y")));
     }
     rig.server(0).process().resume();
     rig.runFor(Duration.ofSeconds(1));
 
-    return xids;
+    for (int i = 1; i < SESSIONS; i++) {
+      assertThat(statOf("/" + i).getVersion()).isEqualTo(1);
+      assertThat(writers.get(i).isConnected()).isTrue();
+      assertThat(writers.get(i).reply(xids.get(i)).stat()).isEqualTo(statOf("/" + i));
+    }
   }
 
   @Test

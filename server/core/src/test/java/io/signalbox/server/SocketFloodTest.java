@@ -112,8 +112,23 @@ class SocketFloodTest {
   }
 
   @Test
-  void aScarcePlaceGoesToAResumptionAndToNoNewSession() {
-    rig.network.setPlace("server-" + FLOODED, Link.Place.SCARCE);
+  void aClientForWhichNoServerHasRoomKeepsItsSessionByTakingTurns() {
+    rig.network.setPlace("server-" + FLOODED, Link.Place.BORROWED);
+    for (int turn = 0; turn < 10; turn++) {
+      assertThat(owner.connect(FLOODED)).isTrue();
+      owner.must(get("/lock", false));
+      rig.runFor(ofMillis(400));
+      assertThat(owner.isConnected()).isFalse();
+      rig.runFor(ofSeconds(3));
+    }
+
+    assertThat(observer.events()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SCARCE", "BORROWED"})
+  void aScarcePlaceGoesToAResumptionAndToNoNewSession(Link.Place place) {
+    rig.network.setPlace("server-" + FLOODED, place);
     Client newcomer = new Client(rig, (int) TIMEOUT.toMillis());
 
     newcomer.beginToConnect(FLOODED);

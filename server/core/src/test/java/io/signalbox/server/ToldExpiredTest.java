@@ -11,6 +11,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.schema.ExpiryIndex;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,10 +44,40 @@ class ToldExpiredTest extends WithOperator {
     assertIsToldOnlyOnceTheyAreGone(owner, rig);
   }
 
+  /** It pauses between its handshakes as Java does at worst, and then opens a new session. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void afterAnEviction(boolean now) {
-    controls.expire(owner.session, now);
+  @ValueSource(ints = {6000, 10_000, 40_000})
+  void anEvictedHolderIsToldBeforeItsLockPassesOn(int timeoutMillis) {
+    for (int phase = 0; phase < 4000; phase += 400) {
+      String lock = "/lock" + phase;
+      Client holder = new Client(rig, timeoutMillis);
+      holder.connect(0);
+      holder.must(create(lock, EPHEMERAL));
+      controls.expire(holder.session, false);
+      rig.await(() -> !holder.isConnected());
+      Duration patience = ofMillis(phase + 300);
+      do {
+        holder.beginToConnect(1);
+        if (!rig.simulation.runUntil(holder::wasAnswered, patience)) {
+          holder.hangUp();
+          rig.runFor(ofMillis(2100));
+        }
+        patience = ofSeconds(2);
+      } while (!holder.wasAnswered());
+      owner.must(exists(lock, false));
+
+      Client anew = rig.connect(0);
+      if (phase % 800 == 0) {
+        assertThat(anew.connect(1)).isTrue();
+      }
+      assertThat(anew.call(exists(lock, false)).error()).isEqualTo(ErrorCode.NO_NODE);
+    }
+    assertThat(rig.keys(key -> key.startsWith("y\\x00t"))).isEmpty();
+  }
+
+  @Test
+  void afterAnEvictionThatDoesNotWait() {
+    controls.expire(owner.session, true);
 
     assertIsToldOnlyOnceTheyAreGone(owner, rig);
   }

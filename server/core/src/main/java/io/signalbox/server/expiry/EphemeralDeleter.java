@@ -10,6 +10,7 @@ import io.signalbox.server.flow.Lane;
 import io.signalbox.server.schema.Nodes;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.RangeRead;
+import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.tree.AclRaces;
 import io.signalbox.server.tree.DeleteEphemeral;
 import io.signalbox.server.tree.TreeTransaction;
@@ -126,6 +127,13 @@ final class EphemeralDeleter {
       }
     }
     return new AuditEvent.EphemeralsDeleted(session, deleted);
+  }
+
+  /** Whether somebody sets the ACLs of these ephemerals, which is rare. It may miss. */
+  static boolean anyHasNewAcl(List<String> paths, ReadView view) {
+    return paths.stream()
+        .map(view::node)
+        .anyMatch(it -> it.exists() && it.identity().aversion() != 0);
   }
 
   void advance() {
@@ -258,6 +266,9 @@ final class EphemeralDeleter {
     public void apply(TreeTransaction txn) {
       if (hasConflicted) {
         txn.logForAllWatches();
+      }
+      if (!mayGiveWay() && anyHasNewAcl(paths, txn.view())) {
+        races.takeNoRisk();
       }
       txn.raceAcls(races);
       txn.nextSlot();

@@ -7,10 +7,13 @@ import io.signalbox.contract.Store;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.server.audit.AuditEvent;
 import io.signalbox.server.flow.Lane;
+import io.signalbox.server.schema.EvictionNotices;
+import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.RangeRead;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.SessionState;
+import io.signalbox.server.schema.Sessions;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
@@ -61,8 +64,11 @@ public final class SessionTermination implements UnitOfWork {
   /** And a session with many nodes needs so much more. */
   private static final Duration TIME_FOR_STEPS = Duration.ofMillis(1500);
 
-  /** With slower commits a small expiry ignores watches from the start. */
-  private static final Duration NO_TIME_TO_RETRY = Duration.ofSeconds(1);
+  /**
+   * With slower commits a small expiry can lose one race at most. It ignores watches from the
+   * start, and holds its ACLs before it is due.
+   */
+  static final Duration NO_TIME_TO_RETRY = Duration.ofSeconds(1);
 
   /** That logs more, so it is only for the first hundred or so of a crowd. */
   private static final int MAX_WARY_RANK = 300;
@@ -239,7 +245,7 @@ public final class SessionTermination implements UnitOfWork {
   public void prefetch(Wants wants) {
     attempts++;
     Tables tables = wants.tables();
-    wants.view().want(tables.sessions().state(session));
+    wants.view().want(tables.sessions().outline(session));
     wants.view().want(tables.expiry().heartbeat(session));
     wants.view().want(firstEphemerals());
     wants.view().want(tables.watchTables().subscriptions(session, maxWatches()));
@@ -250,7 +256,8 @@ public final class SessionTermination implements UnitOfWork {
     Tables tables = txn.tables();
     auditEvents.clear();
     long misses = txn.view().misses();
-    SessionState state = txn.view().get(tables.sessions().state(session));
+    Sessions.Entry entry = txn.view().get(tables.sessions().outline(session));
+    SessionState state = entry.state();
     if (txn.view().misses() != misses
         || !(state.live() ? cause.ends(state, txn) : cause.goesOn())) {
       progress = Progress.SPARED;
@@ -261,13 +268,18 @@ public final class SessionTermination implements UnitOfWork {
       return;
     }
     tables.sessions().dependOnEntry(session, txn.builder());
+    if (state.live() || !entry.receipts().isEmpty()) {
+      // An operator may have ended it, whose fence names no receipts.
+      tables.feeds().fence(session, entry, txn.builder());
+    }
     if (state.live()) {
-      tables.feeds().fence(session, state, txn.builder());
       auditEvents.add(new AuditEvent.Ended(session, cause.isExpiry()));
     }
-    if (hasConflicted || (isWary && isCheapToLog(txn.view().get(firstEphemerals())))) {
+    boolean takesNoRisk = isWary && isCheapToLog(txn.view().get(firstEphemerals()));
+    if (hasConflicted || takesNoRisk) {
       txn.logForAllWatches();
     }
+
     txn.raceAcls(aclRaces);
     txn.nextSlot();
     txn.builder().free(state.live() ? SESSION_BYTES : 0);
@@ -276,6 +288,9 @@ public final class SessionTermination implements UnitOfWork {
     }
     boolean ownsNothing = removeEphemerals(txn);
     progress = ownsNothing ? Progress.FINISHED : Progress.UNFINISHED;
+    if (ownsNothing && Passwords.isWithheld(state.password())) {
+      EvictionNotices.remove(session, txn.builder());
+    }
     if (!ownsNothing && !mayGiveWay()) {
       // More steps follow, and there is no time to lose two races first.
       aclRaces.takeNoRisk();
@@ -330,10 +345,13 @@ public final class SessionTermination implements UnitOfWork {
     takenItems = taken.size();
     long misses = view.misses();
     taken.forEach(path -> new DeleteEphemeral(path).prefetch(txn.wants()));
-    if (view.misses() == misses) {
+    boolean isAll = taken.size() == paths.size() && paths.size() < lookItems;
+    // All further steps wait for this one, so it enters no race that there is no time to lose.
+    if (view.misses() == misses
+        && (isAll || mayGiveWay() || !EphemeralDeleter.anyHasNewAcl(taken, view))) {
       auditEvents.add(EphemeralDeleter.delete(taken, session, txn));
     }
-    return taken.size() == paths.size() && paths.size() < lookItems;
+    return isAll;
   }
 
   @Override

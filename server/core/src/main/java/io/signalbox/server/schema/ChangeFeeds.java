@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The logs in the store through which servers learn of changes that concern their sessions. They
@@ -65,6 +66,8 @@ public final class ChangeFeeds {
 
   private static final int WITH_DELETE_HEADER_BYTES = 1 + Long.BYTES + Integer.BYTES;
 
+  private static final int SEARCHED_ROWS = 256;
+
   /** A change to a watch. A delete has one entry for each of the watches that it fires. */
   public record Entry(Watch watch, Change change) {}
 
@@ -73,6 +76,10 @@ public final class ChangeFeeds {
 
   /** The connection that had this epoch of the session has it no longer. */
   public record Fence(long session, long epoch) {}
+
+  /** One step of a search through a feed, and the next unless the feed ends there. */
+  public record FenceSearch(
+      Optional<Sessions.Entry> found, Optional<RangeRead<FenceSearch>> rest) {}
 
   /** A stretch of a feed. */
   public record Page(List<Entry> entries, List<Fence> fences, long trimmedThrough) {}
@@ -165,21 +172,87 @@ public final class ChangeFeeds {
 
   /** Tells whoever holds a session in this state that it is over for them. */
   public void fence(long session, SessionState state, TransactionBuilder into) {
+    fence(session, state, PRESENT, into);
+  }
+
+  /**
+   * The same, by a transaction that depends on the session's receipts. Those may go from now on,
+   * though they are {@linkplain SharedReceipt shared}, so the fence names them. Servers of 0.4 read
+   * past that.
+   */
+  public void fence(long session, Sessions.Entry entry, TransactionBuilder into) {
+    ByteBuffer receipts = ByteBuffer.allocate(1 + 3 * Long.BYTES * entry.receipts().size());
+    receipts.put((byte) entry.receipts().size());
+    for (Sessions.Versionstamped each : entry.receipts()) {
+      receipts.putLong(each.firstVersionstamp());
+      receipts.putLong(each.receipt().epoch()).putLong(each.receipt().sequence());
+    }
+    fence(session, entry.state(), receipts.array(), into);
+  }
+
+  private void fence(long session, SessionState state, byte[] receipts, TransactionBuilder into) {
     Fence fence = new Fence(session, state.epoch());
-    append(state.feed(), fence, into);
-    append(REVOCATIONS, fence, into);
+    append(state.feed(), fence, receipts, into);
+    append(REVOCATIONS, fence, PRESENT, into);
     writeSignal(state.feed(), into);
   }
 
   /** Voids every liveness hint that has been given for the batch's session. */
   public void revoke(BatchId batch, TransactionBuilder into) {
-    append(REVOCATIONS, new Fence(batch.session(), batch.epoch()), into);
+    append(REVOCATIONS, new Fence(batch.session(), batch.epoch()), PRESENT, into);
   }
 
-  private static void append(int feed, Fence fence, TransactionBuilder into) {
+  private static void append(int feed, Fence fence, byte[] receipts, TransactionBuilder into) {
     byte[] suffix = ByteBuffer.allocate(Long.BYTES + 1).putLong(fence.session).put(FENCE).array();
-    byte[] epoch = ByteBuffer.allocate(Long.BYTES).putLong(fence.epoch).array();
-    into.add(new Mutation.SetVersionstampedKey(Keyspace.feed(feed, LOG), 0, suffix, epoch));
+    byte[] value =
+        ByteBuffer.allocate(Long.BYTES + receipts.length)
+            .putLong(fence.epoch)
+            .put(receipts)
+            .array();
+    into.add(new Mutation.SetVersionstampedKey(Keyspace.feed(feed, LOG), 0, suffix, value));
+  }
+
+  /** Looks for the session's receipts as its first fence after the version names them. */
+  public RangeRead<FenceSearch> receiptsAtFence(int feed, long session, long version) {
+    return receiptsAtFence(feed, session, versionstamps.after(LOGS.get(feed), version));
+  }
+
+  private RangeRead<FenceSearch> receiptsAtFence(int feed, long session, Key from) {
+    Range rest = new Range(from, Range.startingWith(LOGS.get(feed)).end());
+    return new RangeRead<>(
+        rest,
+        SEARCHED_ROWS,
+        rows ->
+            new FenceSearch(
+                rows.stream()
+                    .filter(row -> isFence(row) && fenceOf(row).session == session)
+                    .filter(row -> row.valueLength() > Long.BYTES)
+                    .findFirst()
+                    .map(ChangeFeeds::receiptsOf),
+                rows.size() < SEARCHED_ROWS
+                    ? Optional.empty()
+                    : Optional.of(
+                        receiptsAtFence(feed, session, rows.getLast().key().successor()))));
+  }
+
+  private static boolean isFence(Row row) {
+    return row.key().bytes()[row.key().length() - 1] == FENCE;
+  }
+
+  private static Fence fenceOf(Row row) {
+    long session = ByteBuffer.wrap(row.key().bytes()).getLong(row.key().length() - 1 - Long.BYTES);
+    return new Fence(session, ByteBuffer.wrap(row.value()).getLong());
+  }
+
+  private static Sessions.Entry receiptsOf(Row fence) {
+    ByteBuffer value = ByteBuffer.wrap(fence.value());
+    return new Sessions.Entry(
+        new SessionState(false, value.getLong(), 0, 0, PRESENT),
+        Stream.generate(
+                () ->
+                    Sessions.Versionstamped.bare(value.getLong(), value.getLong(), value.getLong()))
+            .limit(value.get())
+            .toList());
   }
 
   /**
@@ -250,8 +323,7 @@ public final class ChangeFeeds {
         case TRIMMED -> trimmedThrough = versionstamps.get(ByteBuffer.wrap(row.value()));
         default -> {
           if (key[key.length - 1] == FENCE) {
-            long session = ByteBuffer.wrap(key).getLong(key.length - 1 - Long.BYTES);
-            fences.add(new Fence(session, ByteBuffer.wrap(row.value()).getLong()));
+            fences.add(fenceOf(row));
           } else {
             Change change =
                 row.value()[0] == WITH_DELETE

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 
 /** Sessions in the store: each one's state, and the receipts of its last two write batches. */
 public final class Sessions {
+
   /** The epoch, sequence and read version, the first slot, and the number of replies. */
   private static final int RECEIPT_HEADER_BYTES = 3 * Long.BYTES + 2 * Integer.BYTES;
 
@@ -42,7 +43,11 @@ public final class Sessions {
   }
 
   /** A receipt that has committed, in the transaction that begins at the versionstamp. */
-  public record Versionstamped(long firstVersionstamp, Receipt receipt) {}
+  public record Versionstamped(long firstVersionstamp, Receipt receipt) {
+    static Versionstamped bare(long firstVersionstamp, long epoch, long sequence) {
+      return new Versionstamped(firstVersionstamp, new Receipt(epoch, sequence, 0, 0, List.of()));
+    }
+  }
 
   /** A session's state and its receipts, which lie side by side and are read together. */
   public record Entry(SessionState state, List<Versionstamped> receipts) {
@@ -67,6 +72,14 @@ public final class Sessions {
         Keyspace.through(Keyspace.session(session, STATE), STATE),
         RangeRead.ALL,
         Sessions::decodeState);
+  }
+
+  /**
+   * The entry without its replies, from two chunks at most. A receipt that lies behind a big one is
+   * not reached, and counts as overwritten.
+   */
+  public RangeRead<Entry> outline(long session) {
+    return new RangeRead<>(keys(session), 3, this::decodeOutline);
   }
 
   public RangeRead<Entry> entry(long session) {
@@ -199,6 +212,18 @@ public final class Sessions {
       }
     }
     return new Entry(decodeState(rows), receipts);
+  }
+
+  private Entry decodeOutline(List<Row> rows) {
+    return new Entry(decodeState(rows), rows.stream().skip(1).map(this::decodeHeader).toList());
+  }
+
+  private Versionstamped decodeHeader(Row chunk) {
+    if (!Chunks.isFirst(chunk.key())) {
+      return Versionstamped.bare(0, Long.MAX_VALUE, 1);
+    }
+    ByteBuffer value = ByteBuffer.wrap(chunk.value());
+    return Versionstamped.bare(versionstamps.get(value), value.getLong(), value.getLong());
   }
 
   private static SessionState decodeState(List<Row> rows) {

@@ -32,10 +32,16 @@ public final class Admission {
   private static final Duration PROMPT = Duration.ofMillis(250);
 
   /** How often a handshake for a session that has been given up looks whether it has expired. */
-  private static final Duration EXPIRY_POLL = Duration.ofMillis(500);
+  private static final Duration EXPIRY_POLL = Duration.ofMillis(250);
 
   /** While every commit takes longer than this, a fresh version is dear too. */
   private static final Duration SLOW_COMMIT = Duration.ofMillis(100);
+
+  /**
+   * For how long a session is served in a borrowed place. A heartbeat alone would not do: Curator
+   * gives up a session that no server answers, and must not find its nodes afterwards.
+   */
+  private static final Duration TURN = Duration.ofMillis(20);
 
   private record Seen(long version, long lastOrder, ImportLock.State importLock) {
     static Seen in(ReadView view) {
@@ -144,7 +150,7 @@ public final class Admission {
 
   private void greet(Connection connection, Handshake handshake) {
     if (hangUpRule.isIsolated()
-        || (handshake.sessionId() == 0 && connection.link.place() == Link.Place.SCARCE)
+        || (handshake.sessionId() == 0 && connection.link.place() != Link.Place.ORDINARY)
         || enforcer.turnsAway(connection)) {
       connection.close();
       return;
@@ -302,12 +308,16 @@ public final class Admission {
             if (!early.wasSent()) {
               connection.profile().audit().admitted(id, isNew);
             }
+            session.awaitEndsOf(grant.warnedBefore());
             connection.admit(session, handshake.accept(timeoutMillis, id, grant.password()));
             if (!isNew) {
               ImportedPassword.withdrawSoon(
                   context, connection, handshake.password(), grant.password(), version);
             }
             session.start(version);
+            if (connection.link.place() == Link.Place.BORROWED) {
+              context.loop().schedule(TURN, connection::retire);
+            }
           }
 
           @Override

@@ -6,6 +6,7 @@ import io.signalbox.contract.Store;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.config.MigrationSettings;
+import io.signalbox.server.schema.EvictionNotices;
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.HeartbeatDate;
@@ -14,6 +15,7 @@ import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Restarts;
 import io.signalbox.server.schema.SessionState;
+import io.signalbox.server.schema.Sessions;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.tree.Wants;
@@ -71,7 +73,8 @@ final class SessionAttach implements UnitOfWork {
       long previousEpoch,
       long firstEpoch,
       FirstBeat heartbeat,
-      boolean isSuspect) {}
+      boolean isSuspect,
+      List<Long> warnedBefore) {}
 
   /**
    * An attach is a heartbeat.
@@ -173,13 +176,15 @@ final class SessionAttach implements UnitOfWork {
     wants.view().want(wants.tables().sessions().entry(claim.session));
     wants.view().want(wants.tables().expiry().heartbeat(claim.session));
     wants.view().want(wants.tables().importLock().state());
+    wants.view().want(EvictionNotices.all());
   }
 
   @Override
   public void apply(TreeTransaction txn) {
     Tables tables = txn.tables();
     MigrationSettings migration = context.settings().migration();
-    SessionState state = txn.view().get(tables.sessions().entry(claim.session)).state();
+    Sessions.Entry entry = txn.view().get(tables.sessions().entry(claim.session));
+    SessionState state = entry.state();
     ImportLock.State importLock = txn.view().get(tables.importLock().state());
     List<Heartbeat> heartbeat = txn.view().get(tables.expiry().heartbeat(claim.session));
     boolean resumes =
@@ -199,7 +204,11 @@ final class SessionAttach implements UnitOfWork {
             && ImportedPassword.isSecretOf(claim.session, state);
     boolean mayBeEarly = isFresh && !getsNewSecret && resumes && isSettled(state, heartbeat);
     assuredNanos = () -> mayBeEarly ? assuredNanos(state, heartbeat.getFirst()) : 0;
-    isGivenUp = !resumes && !claim.isNew && isTooSoonToRefuse(state, txn.view());
+    isGivenUp =
+        !resumes
+            && !claim.isNew
+            && isTooSoonToRefuse(state, txn.view())
+            && (locked || !LastWarning.give(context, pauseDetector, claim.session, state, txn));
     grant = null;
     // A client that has hung up may be on another server by now, and must not be taken from it.
     boolean granted =
@@ -229,13 +238,14 @@ final class SessionAttach implements UnitOfWork {
               state.epoch(),
               claim.isNew ? epoch : firstEpoch,
               first,
-              isSuspect);
+              isSuspect,
+              LastWarning.givenBefore(firstEpoch, txn.view()));
       pauseDetector.guard(txn.builder());
       tables.importLock().dependOn(txn.builder());
       tables.sessions().dependOnEntry(claim.session, txn.builder());
       tables.sessions().write(claim.session, attached.from(claim.host), txn.builder());
       if (resumes) {
-        tables.feeds().fence(claim.session, state, txn.builder());
+        tables.feeds().fence(claim.session, entry, txn.builder());
       }
     } else if (resumes && !locked) {
       countAsHeartbeat(state, txn);

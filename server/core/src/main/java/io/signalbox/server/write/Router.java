@@ -86,7 +86,7 @@ public final class Router {
   Doubt doubtAbout(SharedReceipt receipt) {
     Doubt doubt = doubts.get(receipt);
     if (doubt == null) {
-      doubt = new Doubt(receipt, () -> doubts.remove(receipt));
+      doubt = new Doubt(context, receipt, () -> doubts.remove(receipt));
       doubts.put(receipt, doubt);
       context.transactionRunner().submitAlone(doubt);
     }
