@@ -192,11 +192,32 @@ class UnprovenListEndTest extends MovingWatcher {
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
   }
 
+  /** Its library drops the event if it has had it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeIsAnsweredAtOnceBehindAnEventThatIsInDoubt(boolean hasHadIt) {
+    beginLike(Library.NODE);
+    if (hasHadIt) {
+      comeBackWithASpentWatch();
+    }
+    Op later = hasHadIt ? exists("/", false) : missAChange();
+    watcher.frames.clear();
+
+    int read = watcher.send(get("/a", false));
+    rig.runFor(ofMillis(200));
+
+    assertThat(watcher.hasReply(read)).isTrue();
+    watcher.must(later, set("/a", "w"));
+    assertEventPrecedes(read);
+  }
+
   /** It pings after a third of its timeout without any frame, so a late pong puts that off. */
   @Test
-  void nodeWithoutAWatchIsAnsweredWellWithinItsTimeout() {
+  void andWellWithinItsTimeoutIfThatEventNeedsALogin() {
     beginLike(Library.NODE);
     watcher.pinging = false;
+    writer.must(setAcl("/a", ANN_ALL));
+    watcher.must(AS_ANN);
     comeBackWithASpentWatch();
     int read = watcher.send(get("/a", false));
     for (int step = 0; step < 850; step++) {

@@ -36,10 +36,11 @@ public final class UnconfirmedEvents {
   private static final byte LOST = 'c';
   private static final byte SHED = 'd';
 
-  /** These two begin with a zero, since older servers take an unknown mark for a loss. */
+  /** These three begin with a zero, since older servers take an unknown mark for a loss. */
   private static final byte BY_XID = 'g';
 
   private static final byte CUT_LIST = 'h';
+  private static final byte NODE = 'i';
 
   /** A tally has room for two counts that servers of 0.3 go by. This tells them of none. */
   private static final long NO_COUNTS = 0xffffffff_00000000L;
@@ -152,8 +153,21 @@ public final class UnconfirmedEvents {
   }
 
   public RangeRead<Boolean> matchesByXid(long session) {
+    return hasMark(session, BY_XID);
+  }
+
+  /** The session's client has begun as Node.js does. */
+  public void noteIsNode(long session, TransactionBuilder into) {
+    mark(session, NODE, 0, into);
+  }
+
+  public RangeRead<Boolean> isNode(long session) {
+    return hasMark(session, NODE);
+  }
+
+  private static RangeRead<Boolean> hasMark(long session, byte which) {
     return new RangeRead<>(
-        Range.startingWith(Keyspace.log(session).append(MARK, BY_XID)), 1, rows -> !rows.isEmpty());
+        Range.startingWith(Keyspace.log(session).append(MARK, which)), 1, rows -> !rows.isEmpty());
   }
 
   /** A list of watches with this zxid has had a piece that was not its last. */

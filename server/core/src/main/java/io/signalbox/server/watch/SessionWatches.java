@@ -414,6 +414,22 @@ final class SessionWatches implements HeldWatches {
     }
   }
 
+  /**
+   * The same for just those that have a change waiting, unless a login that is still to come might
+   * reveal one. Tells if there were any.
+   */
+  boolean presumeThoseOwed() {
+    List<LocalSubscription> owed = new ArrayList<>();
+    for (Change change : hasUndelivered() ? changes() : List.<Change>of()) {
+      var unlisted = concernedBy(change).stream().filter(it -> it.is(State.UNLISTED)).toList();
+      if (owed.addAll(unlisted) && !client.maySee(change)) {
+        return false;
+      }
+    }
+    owed.forEach(local -> setState(local, State.PRESUMED));
+    return !owed.isEmpty();
+  }
+
   /** Stops waiting for the watches that the tally shows to be spent. Tells if there were any. */
   boolean ruleOutSpent(Tally tally) {
     int before = unlistedCount;

@@ -1,5 +1,6 @@
 package io.signalbox.server.watch;
 
+import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Release;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * client that has spent a watch needs any. It is left when the connection ends, and, since a server
  * that crashes cannot do that, when the client falls idle.
  *
- * <p>It likewise hands on that the client bears a reply out of turn, which mostly only a session's
+ * <p>It likewise hands on that the client is Node.js or else bears a reply out of turn, which mostly only a session's
  * first connection can see, and that Go has begun a list of several pieces.
  */
 final class TallyKeeper {
@@ -33,7 +34,7 @@ final class TallyKeeper {
 
   private static final Duration LAST_PAUSE = Duration.ofSeconds(5);
 
-  private record Left(Optional<Tally> tally, boolean matchesByXid, long cutListZxid) {}
+  private record Left(Optional<Tally> tally, boolean matchesByXid, boolean isNode, long cutListZxid) {}
 
   private final Watcher watcher;
   private final StoreContext context;
@@ -66,6 +67,8 @@ final class TallyKeeper {
   /** Whether the store says, or is being told, that the client matches replies by their xids. */
   private boolean isMarkedByXid;
 
+  private boolean isMarkedAsNode;
+
   /** The zxid of the last list that is known to have had several pieces. */
   private long cutListZxid;
 
@@ -97,6 +100,7 @@ final class TallyKeeper {
   private void read(Duration pause, Runnable wake) {
     var row = context.tables().unconfirmed().tally(connection.session());
     var byXid = context.tables().unconfirmed().matchesByXid(connection.session());
+    var isNode = context.tables().unconfirmed().isNode(connection.session());
     var cutList = context.tables().unconfirmed().cutList(connection.session());
     context
         .readRunner()
@@ -104,11 +108,12 @@ final class TallyKeeper {
         .read(
             ReadRunner.FRESH,
             () -> !isClosed,
-            view -> new Left(view.get(row), view.get(byXid), view.get(cutList)),
+            view -> new Left(view.get(row), view.get(byXid), view.get(isNode), view.get(cutList)),
             left -> {
               hasRead = true;
               isNews = true;
               isMarkedByXid |= left.matchesByXid;
+              isMarkedAsNode |= left.isNode;
               cutListZxid = Math.max(cutListZxid, left.cutListZxid);
               Optional<Tally> found = left.tally;
               inherited =
@@ -170,20 +175,32 @@ final class TallyKeeper {
     return isMarkedByXid || client.matchesRepliesByXid();
   }
 
-  /** Whether it has yet to see the session's first call, which may show that. */
+  /** Whether the client's library hides an event for a watch that it does not hold. */
+  boolean dropsSpareEvents() {
+    return isMarkedAsNode && !client.matchesRepliesByXid();
+  }
+
+  /** Whether it has yet to see the session's first call, which may show either. */
   boolean awaitsFirstCall() {
-    return mayLearnByXid && !isMarkedByXid && client.answeredZxid() == 0;
+    return mayLearnByXid && !isMarkedByXid && !isMarkedAsNode && client.answeredZxid() == 0;
   }
 
   /** Begins a step that tells the store so, if one is due, and tells whether it has. */
   boolean beginToMark() {
-    if (!awaitsFirstCall() || !client.matchesRepliesByXid()) {
+    if (!awaitsFirstCall()) {
       return false;
     }
-    isMarkedByXid = true;
     SessionUpdate update = new SessionUpdate(watcher);
-    update.add(
-        0, into -> context.tables().unconfirmed().noteMatchesByXid(connection.session(), into));
+    var marks = context.tables().unconfirmed();
+    if (client.matchesRepliesByXid()) {
+      isMarkedByXid = true;
+      update.add(0, into -> marks.noteMatchesByXid(connection.session(), into));
+    } else if (client.nextCall() instanceof Call first && first.xid() == 0) {
+      isMarkedAsNode = true;
+      update.add(0, into -> marks.noteIsNode(connection.session(), into));
+    } else {
+      return false;
+    }
     update.commitAsStep(() -> {});
     return true;
   }
