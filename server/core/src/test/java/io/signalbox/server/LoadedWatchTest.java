@@ -106,6 +106,12 @@ class LoadedWatchTest {
   }
 
   @Test
+  @ExpectedToFail(value = "No server knows of its watch", withExceptions = AssertionError.class)
+  void howeverLateThatListIs() {
+    aRequestAheadOfTheListFollowsItsEvent(30_000, false);
+  }
+
+  @Test
   void withoutAListItIsAnsweredAtTheSecondPingAndWaitsOnlyOnce() {
     owner.must(exists("/", false));
     new Copy(old).finish().load(rig).join();
@@ -136,6 +142,20 @@ class LoadedWatchTest {
     client.must(client.setPersistentWatches(List.of(), List.of(watched)), exists("/", false));
 
     assertThat(client.events()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its parent looks as if the watched node came and went",
+      withExceptions = AssertionError.class)
+  void norIsASiblingThatCameAndWent() {
+    owner.must(Client.addWatch("/missing", true));
+    old.connect(0).must(create("/sibling", PERSISTENT), Client.delete("/sibling"));
+    new Copy(old).finish().load(rig).join();
+
+    Client client = resumed();
+    client.connect(1);
+    client.must(client.setPersistentWatches(List.of(), List.of("/missing")));
   }
 
   /** After 200 s the first event is folded. With nine others they are in the shared feed. */

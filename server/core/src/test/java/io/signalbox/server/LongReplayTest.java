@@ -1,5 +1,6 @@
 package io.signalbox.server;
 
+import org.junit.jupiter.api.Test;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.addWatch;
 import static io.signalbox.server.Client.create;
@@ -63,6 +64,25 @@ class LongReplayTest extends MovingWatcher {
     rig.runFor(ofSeconds(300));
     assertThat(logOf(watcher)).hasSizeLessThan(10);
     moveWith(watcher.setPersistentWatches(NONE, List.of("/a")));
+  }
+
+  @Test
+  void aDrainEndsItAndTheNextConnectionGoesOnFromThere() {
+    writer.must(create(PATH, PERSISTENT));
+    watcher.must(addWatch("/a", true));
+    watcher.cut();
+    changeForASecond(2000);
+    watcher.connect(2);
+    watcher.throttleReplies(400_000);
+    watcher.send(watcher.setPersistentWatches(NONE, List.of("/a")));
+    rig.runFor(ofSeconds(8));
+
+    assertThat(rig.<Boolean>ask(done -> rig.server(2).admin().drain(ofSeconds(8), done))).isTrue();
+
+    watcher.connect(1);
+    watcher.must(watcher.setPersistentWatches(NONE, List.of("/a")));
+    assertThat(distinctEvents(watcher)).isEqualTo(2000);
+    assertThat(watcher.events().size()).isLessThan(2200);
   }
 
   private void changeForASecond(int count) {

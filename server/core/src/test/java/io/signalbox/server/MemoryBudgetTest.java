@@ -157,6 +157,18 @@ class MemoryBudgetTest {
   }
 
   @Test
+  @ExpectedToFail(value = "No server knows the store's size", withExceptions = AssertionError.class)
+  void watchesLeaveRoomInAStoreThatIsSmallerThanTheirBudget() {
+    for (int greedy = 0; greedy < 40; greedy++) {
+      rig.connect(greedy % 2).outcomes(longWatches(5));
+      rig.store.setFull(rig.keys(_ -> true).stream().mapToInt(String::length).sum() > 500_000);
+      rig.runFor(ofSeconds(1));
+    }
+
+    honest.must(create("/honest", new byte[10_000], PERSISTENT));
+  }
+
+  @Test
   void afterFurtherCrashesItGetsThemOnceItsOldSessionsHaveExpired() {
     List<ErrorCode> outcomes = List.of();
     for (int life = 0; life <= 3; life++) {

@@ -133,6 +133,11 @@ record WatchingClient(Session session, Connection connection, Lease lease) imple
   }
 
   @Override
+  public boolean isAtLastCall() {
+    return connection.hasJustOneCall() && !connection.takesCalls();
+  }
+
+  @Override
   public @Nullable Call nextCall() {
     return connection.nextCall();
   }

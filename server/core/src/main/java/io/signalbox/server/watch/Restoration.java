@@ -261,6 +261,9 @@ final class Restoration {
 
   /** Takes a step if one is due, given that none is under way, and tells whether it has. */
   boolean beginStep() {
+    if (owesReply && client.isAtLastCall() && isReplaying() && isListWhole()) {
+      answerInMidReplay();
+    }
     if (isDue()) {
       goOn();
       return true;
@@ -316,12 +319,24 @@ final class Restoration {
     if (!(isHeldUp || watches.hasPersistentAfterLastReply()) || (mayGoOn && !listsFirst)) {
       return answerPiece(watches.knownZxid());
     }
-    if (isHeldUp || mayGoOn || (watches.mayOweUnnamed() && client.pingedNanos().isEmpty())) {
+    if (isHeldUp || !isListWhole()) {
       return false;
     }
     answerPiece(client.cursor());
     watcher.garbage.retention.noteReplayed();
     return true;
+  }
+
+  /** The client's next connection goes on from that zxid. Several events may share the last. */
+  private void answerInMidReplay() {
+    long read = readThrough() instanceof LogPosition it ? it.zxid() : Long.MAX_VALUE;
+    long zxid = Math.min(read, watcher.garbage.retention.lastEventZxid()) - 1;
+    answerPiece(Math.max(watches.knownZxid(), watches.hasUndeliveredThrough(zxid) ? 0 : zxid));
+  }
+
+  private boolean isListWhole() {
+    return (listEnd == null || !watches.hasDoubtful())
+        && (!watches.mayOweUnnamed() || client.pingedNanos().isPresent());
   }
 
   /** A zero will not do: Node.js would claim at its next reconnect to have seen nothing. */

@@ -80,6 +80,9 @@ public interface WatchClient {
   /** Whether just one call is unanswered, and the connection would take another. */
   boolean awaitsSecondCall();
 
+  /** Whether just one is, and the client is being sent on to another server. */
+  boolean isAtLastCall();
+
   /** The oldest unanswered call, if it has been decoded. */
   @Nullable Call nextCall();
 
