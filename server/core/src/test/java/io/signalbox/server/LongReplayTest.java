@@ -1,6 +1,5 @@
 package io.signalbox.server;
 
-import org.junit.jupiter.api.Test;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.addWatch;
 import static io.signalbox.server.Client.create;
@@ -16,6 +15,7 @@ import io.signalbox.wireclient.Op;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.zookeeper.proto.SetWatches2;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

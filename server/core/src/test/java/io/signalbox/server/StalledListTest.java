@@ -44,9 +44,6 @@ class StalledListTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It is hung up on before its second ping",
-      withExceptions = AssertionError.class)
   void evenIfItsPingsAreLate() {
     assertThatNodeIsAnswered(Duration.ofMillis(1200));
   }

@@ -230,12 +230,29 @@ class WatchPromisesTest {
   @Test
   void aSpentWatchMayFireAgainOnlyAfterATimeoutOfRequestsWithoutAList() {
     assertCaught(
-        RESUMABLE, (script, lie) -> askWithoutAList(script, ClientKind.NODE, lie ? 3 : 4, 1));
+        RESUMABLE, (script, lie) -> askWithoutAList(script, ClientKind.GO, lie ? 3 : 4, 1));
     assertCaught(
         RESUMABLE,
         (script, lie) -> askWithoutAList(script, lie ? ClientKind.JAVA : ClientKind.GO, 4, 1));
     assertCaught(
         RESUMABLE, (script, lie) -> askWithoutAList(script, ClientKind.GO, 4, lie ? 2 : 1));
+  }
+
+  @Test
+  void exceptToNodeOnceItHasAskedAheadOfItsList() {
+    assertCaught(
+        RESUMABLE,
+        (script, lie) -> askWithoutAList(script, lie ? ClientKind.GO : ClientKind.NODE, 1, 1));
+    assertCaught(
+        RESUMABLE,
+        (script, lie) -> {
+          Peer watcher = heardThenReconnected(script, ClientKind.NODE);
+          if (lie) {
+            watcher.listWatches(1);
+          }
+          watcher.send(Step.read(OpCode.EXISTS, "/other", false));
+          watcher.hears(CREATED, "/n", 2);
+        });
   }
 
   @Test

@@ -49,6 +49,8 @@ import java.nio.ByteBuffer;
  *                 a ff e          (left by 0.4, and means nothing)
  *                 a ff f          where the newest of those sent begin
  *                 a ff g          (its client matches replies by xid)
+ *                 a ff h          the zxid of its last list in pieces
+ *                 a ff i          (its client began as Node.js does)
  * o     session   f kind path     since when it subscribes to that watch
  *                 e path          (an ephemeral that it owns)              Nodes
  * s     session   o               live?, epoch, timeout, feed, origin,     Sessions

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * client that has spent a watch needs any. It is left when the connection ends, and, since a server
  * that crashes cannot do that, when the client falls idle.
  *
- * <p>It likewise hands on that the client is Node.js or else bears a reply out of turn, which mostly only a session's
- * first connection can see, and that Go has begun a list of several pieces.
+ * <p>It likewise hands on that the client is Node.js or else bears a reply out of turn, which
+ * mostly only a session's first connection can see, and that Go has begun a list of several pieces.
  */
 final class TallyKeeper {
   /** A client that is going to set a watch again has done so by then. */
@@ -34,7 +34,8 @@ final class TallyKeeper {
 
   private static final Duration LAST_PAUSE = Duration.ofSeconds(5);
 
-  private record Left(Optional<Tally> tally, boolean matchesByXid, boolean isNode, long cutListZxid) {}
+  private record Left(
+      Optional<Tally> tally, boolean matchesByXid, boolean isNode, long cutListZxid) {}
 
   private final Watcher watcher;
   private final StoreContext context;

@@ -291,6 +291,7 @@ class StoredBytesTest {
     show(
         "The mark of a list in pieces",
         into -> tables.unconfirmed().noteCutList(SESSION, OLD_ZXID, into));
+    show("The mark of Node.js", into -> tables.unconfirmed().noteIsNode(SESSION, into));
     var earlier = new Tally.Earlier(3, 4, List.of(new Tally.Gone(6, 7)));
     byte[] filter = Tally.filterOf(List.of(Watch.data("/a")), 0);
     Tally tally = new Tally(5, true, OLD_ZXID, filter, earlier);

@@ -1,7 +1,9 @@
 package io.signalbox.history.check;
 
+import io.signalbox.history.ClientKind;
 import io.signalbox.history.Entry;
 import io.signalbox.history.Event;
+import io.signalbox.protocol.OpCode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -61,6 +63,9 @@ final class Connection {
     if (!opened.kind().listsLate() || handshake.getSessionId() == 0) {
       return false;
     }
+    if (opened.kind() == ClientKind.NODE && askedAheadOfItsListBy(nanos)) {
+      return true;
+    }
     long patienceNanos = session.timeoutNanos;
     long sinceNanos = handshakeNanos;
     for (Call call : calls) {
@@ -73,6 +78,19 @@ final class Connection {
       }
     }
     return sinceNanos == handshakeNanos && nanos - sinceNanos > patienceNanos;
+  }
+
+  /** Node.js hides an event for a watch that it does not hold, so its requests need not wait. */
+  private boolean askedAheadOfItsListBy(long nanos) {
+    boolean hasAsked = false;
+    for (Call call : calls) {
+      if (call.request.watches() != null) {
+        return hasAsked && (call.reply == null || nanos <= call.answeredNanos);
+      }
+      int op = call.request.op();
+      hasAsked |= op != OpCode.PING && op != OpCode.AUTH && call.sentNanos <= nanos;
+    }
+    return hasAsked;
   }
 
   @Override
