@@ -1,6 +1,6 @@
 # On a lone node's old disk, a client kept a session whose lock was gone
 
-2027-01-09 · current
+2027-01-09 · replaced in part by [A store that was set back needed an option](bug-a-set-back-store-needed-an-option.md)
 
 **Found by** a model, reading the guides' limits.
 

@@ -1,6 +1,6 @@
 # A planned promotion ended every session, and a forced one left places in queues
 
-2027-01-09 · current
+2027-01-09 · replaced in part by [A waiter took a lock with its old node](bug-a-waiter-took-a-lock-with-its-old-node.md)
 
 **Found by** models, reading the guides' limits.
 

@@ -1,6 +1,6 @@
 # Each kind of loss had its own margin of names
 
-2027-01-09 · current
+2027-01-09 · replaced in part by [A margin took names past an int](bug-a-margin-took-names-past-an-int.md)
 
 **Found by** models that tried to break [the earlier fixes](bug-names-repeated-after-a-second-restore.md), partly by reading.
 
@@ -47,4 +47,4 @@ To refuse without a note would refuse the first restore on a new machine, which 
 
 **Not tried.** A force or a promotion adds one offset to all parents, and so can take one that is within the margin of 2^31 across it. Only a restore looks at each counter.
 
-**Tests.** `LostNumbersTest`, `PromotionAndLossTest.aStormThatBeganAfterTheLinkWasCutIsCleared`. `RecoveryTest.aRestoreClearsOneWithWhichItSharesNothing` is expected to fail.
+**Tests.** `LostNumbersTest`, `PromotionAndLossTest.aStormThatBeganAfterTheLinkWasCutIsCleared`. `RecoveryTest.aRestoreClearsOneWithWhichItSharesNothing` is expected to fail, as are two cases of `LostNumbersTest`.
