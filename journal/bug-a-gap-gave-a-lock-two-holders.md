@@ -22,7 +22,7 @@
 
 - A listener still expires at a move if it lacks events beyond its share, or one with an ACL of over 512 bytes. One with over 1,000 persistent watches is left to `GapSearch`.
 - ZooKeeper's files name no watch. After an import a sibling still counts, if its parent has ever lost a child: the tree cannot tell that from a node that came and went.
-- One-shot watches are not taken along, since there may be millions. One on a missing node misses a create and delete before its client is back. To expire it on the same evidence would cost locks for siblings again.
+- [Few one-shot watches are taken along](bug-a-move-hid-a-node-that-came-and-went.md), since there may be millions. Any other on a missing node misses a create and delete before its client is back. To expire it on the same evidence would cost locks for siblings again.
 - If the server drains or dies within those 4 s, Curator can still meet its old node.
 
 **The tests.** `EventRetentionTest.andItsNodesAreGoneWithinATimeoutOfTheHangUp`, and `LoadedWatchTest` from `neitherAHiddenSetNorAFirstSiblingIsAGap` on.

@@ -1,6 +1,6 @@
 # A listener that was sent on never caught up
 
-2027-01-09 · current
+2027-01-09 · replaced by [A listener of a fast stream expired at its next reconnect](bug-a-fast-listener-expired.md)
 
 **Who found it.** A model that tried to break [the fix which sends listeners on](bug-time-passed-for-a-receipt.md). 0.4 did not have it.
 

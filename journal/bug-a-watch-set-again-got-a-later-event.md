@@ -12,8 +12,11 @@
 
 **The fix** is partial. A session saves every event while it has fewer than 16 saved, in the commit that each round makes anyway.
 
-**The cost.** Up to 16 more rows for a session, and an object for each of those events.
+That did nothing for a busy session. But a client that has stopped reading soon stops setting its watch, so the event that matters is the last.
+A log is trimmed one round late. So that event now waits for a round, and is saved if no other has followed it. A herd that keeps firing still writes nothing.
 
-**What is left.** A session with more events in four minutes may still get the later one.
+**The cost.** Up to 16 more rows for a session in a round, and an object for each of its first events.
 
-**The tests.** `EventRetentionTest.soDoesAQuietOne`. The one before it is expected to fail.
+**What is left.** A client may get the later event if it sets the watch again unread and that fires too, or if over 16 of its watches fall quiet in one round. Only the first option mends that.
+
+**The tests.** `EventRetentionTest.aBusyWatchThatWasSetAgainGetsItsFirstChange` and `soDoesAQuietOne`. The one between them is expected to fail.

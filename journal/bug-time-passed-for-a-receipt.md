@@ -1,6 +1,6 @@
 # Time passed for a receipt of events
 
-2027-01-09 · current
+2027-01-09 · replaced in part by [A listener of a fast stream expired at its next reconnect](bug-a-fast-listener-expired.md)
 
 **Who found it.** A model reading the guides, and another reading the changed tests. A third, testing Curator, found that one SIGTERM expired a listener that had read everything.
 
