@@ -128,6 +128,13 @@ final class History {
     return acknowledgedCount;
   }
 
+  synchronized long acknowledgedCountOfThoseSentAfter(long nanos) {
+    return calls.reversed().stream()
+        .takeWhile(call -> call.sentNanos > nanos)
+        .filter(call -> call.answer instanceof Outcome.Committed)
+        .count();
+  }
+
   long nowNanos() {
     return clockNanos.getAsLong() - originNanos;
   }

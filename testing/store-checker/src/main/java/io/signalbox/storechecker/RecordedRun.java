@@ -77,6 +77,12 @@ public final class RecordedRun {
     return history.acknowledgedCount();
   }
 
+  /** The same, of the commits that are sent from now on. */
+  public LongSupplier acknowledgedCountFromNow() {
+    long nanos = history.nowNanos();
+    return () -> history.acknowledgedCountOfThoseSentAfter(nanos);
+  }
+
   /**
    * Stops the load, rings every signal key, and reads all that the run left in the store. The
    * result never completes if the store stays unavailable. Checking it is up to the caller's

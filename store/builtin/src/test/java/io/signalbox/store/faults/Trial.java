@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -313,12 +314,11 @@ final class Trial {
     } while (simulation.nowNanos() < endNanos);
   }
 
-  /** Answers that were on their way get a moment to arrive. After that there must be none. */
+  /** Earlier commits may still be answered, however late. None that is sent from now on may be. */
   void expectNoCommitsFor(Duration duration) {
-    letPass(ANSWER_TIME);
-    long count = acknowledgedCount();
-    letPass(duration);
-    assertThat(acknowledgedCount()).as("commits acknowledged without a quorum").isEqualTo(count);
+    LongSupplier count = run.acknowledgedCountFromNow();
+    letPass(ANSWER_TIME.plus(duration));
+    assertThat(count.getAsLong()).as("commits acknowledged without a quorum").isZero();
   }
 
   /** With no help from anyone, every node must catch up and there must be a leader. */
