@@ -124,6 +124,14 @@ final class ChaosOptions {
       description = "With --connect: the longest that you will pause a node or cut it off.")
   int longestFreezeSeconds = 10;
 
+  @Option(
+      names = "--fault-file",
+      paramLabel = "FILE",
+      description =
+          "With --connect: only the time in which this file exists counts as a fault. Create it a"
+              + " second before each, and delete it when that is undone.")
+  Path faultFile;
+
   /** Checks them, and fills in what was left open. */
   void settle() throws IOException {
     if (seconds < 1 || clients < 1 || movesPerSecond < 1 || sessionSeconds < 1 || cutSeconds < 1) {

@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -29,6 +30,7 @@ final class ChaosRun {
   private static final Duration FIRST_RACK_LOSS = Duration.ofSeconds(3);
   private static final Duration TIME_BETWEEN_RACK_LOSSES = Duration.ofSeconds(60);
   private static final Duration TIME_BETWEEN_BACKUPS = Duration.ofSeconds(45);
+  private static final Duration FAULT_FILE_PAUSE = Duration.ofMillis(50);
 
   private final ChaosOptions options;
   private final Path history;
@@ -148,7 +150,7 @@ final class ChaosRun {
     long endNanos = System.nanoTime() + Duration.ofSeconds(options.seconds).toNanos();
     List<Callable<List<String>>> tasks = new ArrayList<>();
     if (cluster == null) {
-      tasks.add(() -> awaitOutsideFaults(recording));
+      tasks.add(() -> awaitOutsideFaults(recording, endNanos));
     } else {
       nemeses.forEach(nemesis -> tasks.add(nemesis.apply(endNanos)));
       if (options.nextRelease != null) {
@@ -195,13 +197,25 @@ final class ChaosRun {
     return endNanos -> () -> nemesis.run(own, endNanos, onServers ? serverFaults : storeFaults);
   }
 
-  private List<String> awaitOutsideFaults(Recording recording) throws InterruptedException {
+  private List<String> awaitOutsideFaults(Recording recording, long endNanos)
+      throws InterruptedException {
     String what = "whatever was done from outside";
-    recording.faultBegan(
-        what, Duration.ofSeconds(options.longestFreezeSeconds).toNanos(), Reach.EVERYTHING);
-    Thread.sleep(Duration.ofSeconds(options.seconds));
-    recording.faultEnded(what);
+    long maxHoldNanos = Duration.ofSeconds(options.longestFreezeSeconds).toNanos();
+    BooleanSupplier isFault = () -> options.faultFile == null || Files.exists(options.faultFile);
+    while (comesTrueBy(isFault, endNanos)) {
+      recording.faultBegan(what, maxHoldNanos, Reach.EVERYTHING);
+      comesTrueBy(() -> !isFault.getAsBoolean(), endNanos);
+      recording.faultEnded(what);
+    }
     return List.of();
+  }
+
+  private static boolean comesTrueBy(BooleanSupplier condition, long endNanos)
+      throws InterruptedException {
+    while (System.nanoTime() < endNanos && !condition.getAsBoolean()) {
+      Thread.sleep(FAULT_FILE_PAUSE);
+    }
+    return System.nanoTime() < endNanos;
   }
 
   private List<String> loseRacks(Recording recording, long endNanos) throws InterruptedException {

@@ -128,12 +128,16 @@ final class Cluster implements Processes, AutoCloseable {
   /** Whether the store says in time that it is whole, and so can lose a node or a disk. */
   boolean awaitWholeStore() {
     long endNanos = System.nanoTime() + MAX_CATCH_UP.toNanos();
-    while (!List.of(0, 5).contains(storeStatus())) {
+    while (!isStoreWhole()) {
       if (System.nanoTime() > endNanos) {
         return false;
       }
     }
     return true;
+  }
+
+  boolean isStoreWhole() {
+    return List.of(0, 5).contains(storeStatus());
   }
 
   boolean isStoreServing() {

@@ -123,7 +123,7 @@ final class Nemesis {
         }
       }
       case DRAIN_SERVER, DRAIN_STORE -> {
-        recording.faultBegan(what, 0, victims);
+        recordStop(what, 0, victims);
         cluster.local("stop", node);
         Thread.sleep(length);
         processes.start(node);
@@ -132,11 +132,22 @@ final class Nemesis {
         if (fault == Fault.OLD_DISK) {
           saveDiskAndLetItAge(node);
         }
-        recording.faultBegan(what, 0, victims);
+        recordStop(what, 0, victims);
         crash(fault, victims, length);
       }
     }
     recording.faultEnded(what);
+  }
+
+  private void recordStop(String what, long maxHoldNanos, List<String> victims) {
+    if (victims.size() == 1
+        && victims.getFirst().startsWith("store-")
+        && nodes.size() >= 3
+        && cluster.isStoreWhole()) {
+      recording.faultBegan(what, maxHoldNanos, Reach.ONE_STORE_NODE);
+    } else {
+      recording.faultBegan(what, maxHoldNanos, victims);
+    }
   }
 
   /** Nothing is down. It lasts long enough for a late expiry to show. */
@@ -172,7 +183,7 @@ final class Nemesis {
   }
 
   private void pause(String what, String node, Duration length) throws InterruptedException {
-    recording.faultBegan(what, FaultBegan.UNTIL_IT_ENDS, List.of(node));
+    recordStop(what, FaultBegan.UNTIL_IT_ENDS, List.of(node));
     processes.pause(node);
     Thread.sleep(length);
     processes.resume(node);
