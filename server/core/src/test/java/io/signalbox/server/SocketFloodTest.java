@@ -272,6 +272,21 @@ class SocketFloodTest {
     assertThat(waiter.connect(0)).isTrue();
   }
 
+  /** It has no lock that it could trust for too long. */
+  @Test
+  @ExpectedToFail(
+      value = "Only replies keep a silent client's lease going",
+      withExceptions = AssertionError.class)
+  void ifItOwnsNothingItIsAnsweredWithinItsTimeout() {
+    observer.pinging = false;
+    int xid = beginSlowCall(observer);
+
+    rig.runFor(TIMEOUT.minusSeconds(1));
+    rig.store.setPartialOutage(_ -> false, _ -> false);
+
+    assertThat(observer.reply(xid).error()).isEqualTo(ErrorCode.OK);
+  }
+
   private int beginSlowCall(Client client) {
     client.must(create("/slow", PERSISTENT));
     rig.store.setPartialOutage(key -> key.toString().contains("slow"), _ -> false);
