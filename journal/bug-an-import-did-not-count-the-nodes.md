@@ -17,6 +17,6 @@ A member that is out of reach does no harm by itself, but only as part of a quor
 |---|---|
 | A missing log of only sets, or of as many creates as deletes, with no digest or version after it. Without `--follow`, one of any writes. | The files are the same byte for byte as those of a history without it, and so is `srvr`. `ReplayTest` shows the first. `currentEpoch` and `acceptedEpoch` hold only an epoch's number. |
 | A ZooKeeper that is started again. | Up to the cut-over, that run is the same as one in which it stays down. Afterwards its clients need never talk to us. |
-| Without `--follow`, members on other machines. | This one could be narrowed. But the only list of them is the config node, which a rolling restart leaves old, and a copy's import would then call on another site's hosts. |
+| Without `--follow`, members that are out of reach. | The only list of them is the config node, which a rolling restart leaves old. So such an import now refuses only beside a member of that list which listens. |
 
-**Test.** `ReplayTest.butTheLeadersCountOfNodesShowsIt` and `EnsembleConfigTest`.
+**Test.** `ReplayTest.butTheLeadersCountOfNodesShowsIt`, `EnsembleConfigTest` and `ActivityTest`. Real ensembles of 3.4.14, 3.5.10, 3.6.4 and 3.9.6 without digests took a steady flood of creates and deletes. Beside each, an import of whole files raised no alarm, and one without an epoch's log said that one node was missing.

@@ -4,12 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
+import org.apache.zookeeper.txn.SetDataTxn;
+import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +75,26 @@ class ActivityTest {
     holder.destroyForcibly().onExit().join();
 
     assertThat(Activity.sign(data, files)).isEmpty();
+  }
+
+  @Test
+  void butAnotherMemberThatStillListensIs() throws Exception {
+    holder.destroyForcibly().onExit().join();
+    try (var election = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      int type = ZooDefs.OpCode.reconfig;
+      String members =
+          "server.2=[%s]:1:%d"
+              .formatted(election.getInetAddress().getHostAddress(), election.getLocalPort());
+      var config = new SetDataTxn(ZooDefs.CONFIG_NODE, members.getBytes(StandardCharsets.UTF_8), 1);
+      log.append(new Request(1, 0, type, new TxnHeader(1, 0, 2, 0, type), config, 2));
+      log.commit();
+      assertThat(data.advance(10)).isOne();
+
+      assertThat(Activity.sign(data, files))
+          .get()
+          .asString()
+          .contains("a member of the ensemble listens");
+    }
   }
 
   /** It has no file open until its first write, and no election port if it stands alone. */
