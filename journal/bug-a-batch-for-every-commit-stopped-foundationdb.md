@@ -8,4 +8,6 @@ A model, testing the clients, ran 500 sessions of Go on FoundationDB. They made 
 
 **Fix.** That fix is undone, and [the check of command lines](bug-a-raised-knob-stopped-every-server.md) is back. The same run then had 161 sets a second, a median of 80 ms, and no failure.
 
+**What is left.** A knob in a process's environment, or in the configuration database, can again give a commit no zxid. `VersionstampMappingTest` has the marked test. One idea is untried: with the defaults a batch ends at 100 kB, so a probe that shares its version with an earlier one of that size would prove them raised.
+
 **Test.** `FoundationDbTrapsTest.withDefaultSizesTheFullestBatchFitsInAZxid` demands over 100 of our commits in one batch.

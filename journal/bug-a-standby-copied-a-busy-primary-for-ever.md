@@ -19,4 +19,4 @@ The copy took 16 s and the load 15 s. Two seconds later the primary dropped the 
 
 **What is left.** A standby that applies fewer writes a second than its primary takes can never catch up. Nor does a copy end whose reads are slower than those writes. We did not run 3 million nodes.
 
-**Test.** `StandbyBacklogTest.aFirstCopyOfABusyPrimaryEndsInSpiteOf`.
+**Test.** `StandbyBacklogTest.aFirstCopyOfABusyPrimaryEndsInSpiteOf`. The same run from 80 ms away, on busier cores, copied once: the tree was loaded after 78 s, and the file applied after 97 s. A planned promotion then compared all nodes, and found them equal.

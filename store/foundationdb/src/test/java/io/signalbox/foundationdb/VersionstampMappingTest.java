@@ -10,6 +10,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VersionstampMappingTest {
   private static final long BASE = 7_000_000_000_000_000L;
@@ -61,6 +62,14 @@ class VersionstampMappingTest {
           .isInstanceOf(FoundationDbException.class);
       assertThatThrownBy(() -> line.decode(written, 0)).isInstanceOf(FoundationDbException.class);
     }
+  }
+
+  /** FoundationDB gives such a place if its knobs are raised where no client can see them. */
+  @Test
+  @ExpectedToFail("A zxid has no room for it, so every server stops")
+  void aCommitThatCameLateInALargeBatchHasANumber() {
+    assertThat(line.firstVersionstamp(versionstamp(BASE + 1, 256)))
+        .isGreaterThan(line.firstVersionstamp(versionstamp(BASE + 1, 255)));
   }
 
   private static byte[] versionstamp(long version, int place) {

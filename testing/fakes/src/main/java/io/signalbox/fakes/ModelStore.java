@@ -353,6 +353,11 @@ public final class ModelStore {
       this.patience = patience;
     }
 
+    @Override
+    public boolean hasUnreadableKeys() {
+      return patience.isPositive();
+    }
+
     /** Holds up every answer to this handle. */
     public void setExtraDelay(Duration delay) {
       extraDelay = delay;

@@ -178,13 +178,25 @@ public final class Reads {
       int calls = step.calls().size();
       step.account().finishRead(calls, sentNanos, nowNanos);
       if (!(result instanceof ReadResult.Found found)) {
-        admit(step, ReadView.FRESH, false);
+        retry(step);
       } else if (!step.account().isAccountClosed()) {
         answer(step, batch, firstCall, found);
       }
       firstCall += calls;
     }
     admitHerd();
+  }
+
+  /** One key of a shard that is down would fail the same trip for as long as that lasts. */
+  private void retry(ReadStep step) {
+    boolean goesAlone = context.store().hasUnreadableKeys();
+    if (goesAlone) {
+      send();
+    }
+    admit(step, ReadView.FRESH, false);
+    if (goesAlone) {
+      send();
+    }
   }
 
   private void answer(ReadStep step, ReadBatch batch, int firstCall, ReadResult.Found found) {

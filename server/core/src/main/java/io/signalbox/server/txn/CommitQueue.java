@@ -247,7 +247,10 @@ final class CommitQueue implements GroupCommit.Listener {
       return;
     }
     // Unrelated units of work are split up, so that only the one at fault is delayed again.
-    while (key == null && failure == Outcome.Aborted.CONFLICT && waiting.size() > partWorks) {
+    boolean hasCulprit =
+        failure == Outcome.Aborted.CONFLICT
+            || (!group.isDecided() && runner.store.hasUnreadableKeys());
+    while (key == null && hasCulprit && waiting.size() > partWorks) {
       CommitQueue own = new CommitQueue(runner, null, null);
       own.setbacks = Setbacks.afterSharedConflict(runner);
       List<UnitOfWork> part = waiting.subList(waiting.size() - partWorks, waiting.size());
