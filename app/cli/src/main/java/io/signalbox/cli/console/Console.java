@@ -11,6 +11,7 @@ import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.SecuritySettings;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.inspect.Questions;
+import io.signalbox.cli.monitor.HttpDoor;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.auth.PasswordCheck;
 import io.signalbox.server.inspect.InspectionFailure;
@@ -135,7 +136,7 @@ public final class Console implements HttpHandler {
   }
 
   private Logins.Viewer identify(HttpExchange exchange) {
-    return logins.identify(exchange.getRemoteAddress().getAddress(), exchange.getRequestHeaders());
+    return logins.identify(HttpDoor.originOf(exchange), exchange.getRequestHeaders());
   }
 
   private Record answerIfThereIsRoom(URI uri, Logins.Viewer viewer) {

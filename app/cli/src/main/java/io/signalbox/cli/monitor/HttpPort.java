@@ -101,21 +101,24 @@ public final class HttpPort {
         .tags("version", Version.number(), "commit", Version.commit())
         .register(meters);
     meters.getPrometheusRegistry().register(port::collect);
+    // Each takes three descriptors, and the JDK's server may be slow to close its one.
+    int maxConnections = Math.ceilDiv(Descriptors.forHttp(), 4);
     // The JDK's server takes its limits in no other way.
-    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(Descriptors.forHttp()));
+    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(2 * maxConnections));
     System.setProperty("sun.net.httpserver.maxReqTime", Integer.toString(MAX_REQUEST_SECONDS));
     System.setProperty("sun.net.httpserver.clockTick", "1000");
     System.setProperty("sun.net.httpserver.maxRspTime", Integer.toString(MAX_EXCHANGE_SECONDS));
     try {
       HttpServer server = tls.isPresent() ? secured(tls.get()) : HttpServer.create();
-      server.bind(new InetSocketAddress(address.host(), address.port()), 0);
-      server.createContext("/", port::serve);
-      commands.ifPresent(it -> server.createContext(AdminCommands.ROOT, it));
+      HttpDoor door =
+          new HttpDoor(
+              new InetSocketAddress(address.host(), address.port()), server, maxConnections);
+      door.serve("/", port::serve);
+      commands.ifPresent(it -> door.serve(AdminCommands.ROOT, it));
       server.setExecutor(
           Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("http").factory()));
-      server.start();
-      return (tls.isPresent() ? "https://" : "http://")
-          + new Address(address.host(), server.getAddress().getPort());
+      door.start();
+      return (tls.isPresent() ? "https://" : "http://") + new Address(address.host(), door.port());
     } catch (IOException failure) {
       throw new CommandFailure("cannot listen on " + address + ": " + failure.getMessage());
     }
