@@ -41,6 +41,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -121,30 +122,36 @@ public final class Server {
     var _ = tailOf.apply(bulk);
     List<TailReader> tailed = List.copyOf(tails.values());
     Reserve reserve = new Reserve();
-    Function<LoopContext, StoreContext> open =
-        loopContext ->
+    long heapBytes = settings.limits().memory().heapBytes();
+    // A lone loop of its kind has the part of one of two.
+    long loneBytes = heapBytes / 2;
+    long servingBytes = Math.min(loneBytes, heapBytes / serving.size());
+    BiFunction<LoopContext, Long, StoreContext> open =
+        (loopContext, partBytes) ->
             StoreContext.of(
                 loopContext.loop,
                 loopContext.store,
                 tailOf.apply(loopContext),
                 reserve,
                 () -> server.settings,
+                partBytes,
                 wallClock,
                 meters);
-    List<StoreContext> owners = owning.stream().map(open).toList();
+    List<StoreContext> owners = owning.stream().map(it -> open.apply(it, servingBytes)).toList();
     HedgedStore hedged =
         new HedgedStore(timekeeping.loop, timekeeping.store, StoreContext.MAX_COPIES);
     StuckReads stuckReads = new StuckReads(timekeeping.loop, hedged);
     StoreContext keeping =
         open.apply(
-            new LoopContext(timekeeping.loop, stuckReads, timekeeping.random, timekeeping.uplink));
+            new LoopContext(timekeeping.loop, stuckReads, timekeeping.random, timekeeping.uplink),
+            loneBytes);
     StoreAlarm alarm = new StoreAlarm(keeping, id);
-    StoreContext bulky = open.apply(bulk);
+    StoreContext bulky = open.apply(bulk, loneBytes);
     ServerLimits limits = ServerLimits.of(serving.size(), bulky, alarm);
     Seats seats = new Seats(bulky);
     List<Scheduler> schedulers = new ArrayList<>(List.of(bulky.scheduler()));
     for (int i = 0; i < serving.size(); i++) {
-      StoreContext context = open.apply(serving.get(i));
+      StoreContext context = open.apply(serving.get(i), servingBytes);
       schedulers.add(context.scheduler());
       OwnerPool pool = new OwnerPool(context.loop(), owners, bulky);
       Router router = new Router(context, pool, peering.network, id);

@@ -156,6 +156,30 @@ class AuditTest {
   }
 
   @Test
+  void whatMayHaveHappenedWhileTheStoresAnswersWereLostIsToldToo() {
+    client.must(container("/locks"));
+    client.must(Client.times(3000, i -> create("/locks/" + i, EPHEMERAL)));
+    client.cut();
+    rig.runFor(Duration.ofSeconds(5));
+    ModelStore.Hold end = rig.store.holdNext(Rig.writesFor(client));
+    rig.await(end::hasCaught);
+    rig.store.setProbability(ModelStore.Fault.UNKNOWN_BUT_COMMITTED, 0.5);
+    end.answerUnknown();
+    end.release();
+    rig.runFor(Duration.ofSeconds(30));
+
+    assertThat(story())
+        .contains("expireSession unknown")
+        .anyMatch(it -> it.startsWith("reap /locks"));
+    assertThat(
+            story().stream()
+                .filter(it -> it.startsWith(EPHEMERAL_DELETED))
+                .map(it -> it.split(" ", -1)[1])
+                .distinct())
+        .hasSize(3000);
+  }
+
+  @Test
   void aClientCannotForgeALineOrMakeALongOne() {
     client.must(auth("digest", "ann\tresult=x\nsession=0:secret"));
     client.call(delete("/a\nsession=1\t" + "x".repeat(500_000)));

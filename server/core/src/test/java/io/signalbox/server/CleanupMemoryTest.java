@@ -11,6 +11,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.fakes.LatencyModel;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.OpCode;
+import io.signalbox.server.config.ClientLimits;
+import io.signalbox.server.config.MemoryShares;
+import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.config.ServerTuning;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
@@ -18,6 +22,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.proto.CreateRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,6 +43,29 @@ class CleanupMemoryTest {
   void ephemeralsWithMuchDataAreReadAFewAtATime() {
     byte[] data = new byte[16_000];
     assertBounded(20, (client, i) -> create("/" + client.session + "-" + i, data, EPHEMERAL));
+  }
+
+  @Test
+  void ephemeralsWithLongAclsAreReadAFewAtATime() {
+    assertBounded(
+        budgeted(),
+        3,
+        100,
+        (client, i) -> {
+          String path = "/" + client.session + "-" + i;
+          List<ACL> acl = List.of(new ACL(1, new Id("digest", "u".repeat(60_000) + ":" + path)));
+          return new Op(OpCode.CREATE, new CreateRequest(path, new byte[0], acl, 1));
+        });
+  }
+
+  @Test
+  void aSmallHeapMakesTheBudgetSmall() {
+    ServerSettings usual = ServerSettings.DEFAULTS;
+    ClientLimits small = usual.limits().withMemory(MemoryShares.ofHeap(16L * BUDGET_BYTES));
+    Rig rig = new Rig(1, 1, usual.with(usual.secrets(), small, usual.audit()));
+
+    assertBounded(
+        rig, 40, 40, (client, i) -> create(LONG_PATH + client.session + "-" + i, EPHEMERAL));
   }
 
   @Test
@@ -125,10 +155,18 @@ class CleanupMemoryTest {
     assertThat(rig.now().minus(due)).isLessThan(ofSeconds(5));
   }
 
-  /** For as long as no cleanup commits, a server holds all that it has read for them. */
+  private static Rig budgeted() {
+    return new Rig(1, 1, Rig.tuned(BUDGET_BYTES, ServerTuning.DEFAULTS.feedRetention()));
+  }
+
   private static void assertBounded(int each, BiFunction<Client, Integer, Op> leftover) {
-    Rig rig = new Rig(1, 1, Rig.tuned(BUDGET_BYTES, ServerTuning.DEFAULTS.feedRetention()));
-    List<Client> rack = IntStream.range(0, 40).mapToObj(_ -> rig.connect(0)).toList();
+    assertBounded(budgeted(), 40, each, leftover);
+  }
+
+  /** For as long as no cleanup commits, a server holds all that it has read for them. */
+  private static void assertBounded(
+      Rig rig, int sessions, int each, BiFunction<Client, Integer, Op> leftover) {
+    List<Client> rack = IntStream.range(0, sessions).mapToObj(_ -> rig.connect(0)).toList();
     rack.forEach(client -> client.outcomes(times(each, i -> leftover.apply(client, i))));
     rig.runFor(ofSeconds(2));
     rack.forEach(Client::ping);

@@ -39,6 +39,14 @@ public sealed interface AuditEvent {
     }
   }
 
+  /** The server may have done this, or another may have, which then logs it too. */
+  record Doubtful(AuditEvent attempt) implements AuditEvent {
+    @Override
+    public long heldBytes() {
+      return attempt.heldBytes();
+    }
+  }
+
   /** A session was closed by its client, or expired. */
   record Ended(long session, boolean expired) implements AuditEvent {}
 

@@ -16,6 +16,7 @@ import org.apache.zookeeper.data.Id;
  */
 public final class AuditLines {
   private static final String SUCCESS = "result=success";
+  private static final String UNKNOWN = "result=unknown";
   private static final String FAILURE = "result=failure";
 
   /** Longer than any valid path or list of ids. A refused request may hold megabytes of either. */
@@ -57,7 +58,9 @@ public final class AuditLines {
                   + (accepted ? SUCCESS : FAILURE));
       case AuditEvent.Answered answered -> answered(answered, lines);
       case AuditEvent.Unanswered(long session, var who, var write) ->
-          writes(actor(session, who), steps(write.request()), List.of(), "result=unknown", lines);
+          writes(actor(session, who), steps(write.request()), List.of(), UNKNOWN, lines);
+      case AuditEvent.Doubtful(AuditEvent attempt) ->
+          of(attempt, line -> lines.accept(line.substring(0, line.lastIndexOf(SUCCESS)) + UNKNOWN));
       case AuditEvent.Ended(long session, boolean expired) ->
           lines.accept(
               session(session)
@@ -91,6 +94,7 @@ public final class AuditLines {
       case AuditEvent.Answered it -> !WriteOutcome.of(it.write().request(), it.reply()).isOk();
       case AuditEvent.Ordered it -> it.operator().isEmpty();
       case AuditEvent.EphemeralsDeleted _, AuditEvent.Reaped _ -> false;
+      case AuditEvent.Doubtful it -> needsNoRight(it.attempt());
       default -> true;
     };
   }

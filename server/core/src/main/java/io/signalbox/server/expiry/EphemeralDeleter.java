@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.signalbox.contract.Outcome;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.server.audit.AuditEvent;
+import io.signalbox.server.audit.Doubts;
 import io.signalbox.server.flow.CommitTime;
 import io.signalbox.server.flow.Lane;
 import io.signalbox.server.schema.Nodes;
@@ -20,6 +21,7 @@ import io.signalbox.server.txn.UnitOfWork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,9 @@ final class EphemeralDeleter {
   private static final int MOST_STEPS = 256;
 
   private static final int MAX_SHORT_PATH = 500;
+
+  /** What the ranges that are read for one delete weigh if they are all empty. */
+  private static final int NODE_OVERHEAD_BYTES = 3000;
 
   /** It sorts after every character of a valid path. */
   private static final char LAST_CHARACTER = Character.MAX_VALUE;
@@ -110,7 +115,31 @@ final class EphemeralDeleter {
     return paths.subList(0, count);
   }
 
-  /** What the nodes of one step may take to read, but for their ACLs. */
+  /**
+   * Asks for what it takes to delete the first of the nodes, and tells how many of them that is. It
+   * is fewer than all only if ACLs or parents turn out to take more than the step has room for.
+   *
+   * @param reserved how many nodes the step has had room reserved for
+   */
+  static int prefetch(List<String> paths, int reserved, Wants wants, StoreContext context) {
+    long bytes = Math.min(maxNodeBytes(reserved, context), context.scheduler().budgetBytes());
+    long allowance = ReadView.weightOf(bytes, 0) + (long) reserved * NODE_OVERHEAD_BYTES;
+    for (int count = paths.size(); ; count /= 2) {
+      List<String> first = paths.subList(0, count);
+      Function<ReadView, Integer> look =
+          _ -> {
+            first.forEach(path -> new DeleteEphemeral(path).prefetch(wants));
+            return first.size();
+          };
+      if (count <= 1) {
+        return look.apply(wants.view());
+      } else if (!wants.view().weigh(allowance, look).isOverweight()) {
+        return count;
+      }
+    }
+  }
+
+  /** What the nodes of one step may take to read. */
   static long maxNodeBytes(int count, StoreContext context) {
     long pathBytes = (long) count * TreeTransaction.MAX_WEIGHT_BYTES;
     return (long) count * Nodes.MAX_INLINE_BYTES
@@ -234,13 +263,16 @@ final class EphemeralDeleter {
 
   private final class Step implements UnitOfWork {
     private final AclRaces races = aclRaces.forNextStep();
+    private final Doubts doubts = new Doubts();
+    private final int reserved;
     private List<String> paths;
     private boolean holdsUpListing;
     private int attempts;
-    private @Nullable AuditEvent deleted;
+    private List<AuditEvent> deleted = List.of();
 
     Step(List<String> paths, boolean holdsUpListing) {
       this.paths = paths;
+      this.reserved = paths.size();
       this.holdsUpListing = holdsUpListing;
     }
 
@@ -259,11 +291,25 @@ final class EphemeralDeleter {
       if (++attempts > MAX_ATTEMPTS_WHOLE && paths.size() > 1) {
         shrink();
       }
-      paths.forEach(path -> new DeleteEphemeral(path).prefetch(wants));
+      keepWhatFits(wants);
+    }
+
+    private void keepWhatFits(Wants wants) {
+      int count = EphemeralDeleter.prefetch(paths, reserved, wants, context);
+      while (paths.size() > count) {
+        shrink();
+      }
     }
 
     @Override
     public void apply(TreeTransaction txn) {
+      long misses = txn.view().misses();
+      if (txn.view().hasHadPartialPage() || txn.view().needsLoading()) {
+        keepWhatFits(txn.wants());
+      }
+      if (txn.view().misses() != misses) {
+        return;
+      }
       if (hasConflicted) {
         txn.logForAllWatches();
       }
@@ -272,7 +318,7 @@ final class EphemeralDeleter {
       }
       txn.raceAcls(races);
       txn.nextSlot();
-      deleted = delete(paths, session, txn);
+      deleted = List.of(delete(paths, session, txn));
     }
 
     @Override
@@ -287,6 +333,7 @@ final class EphemeralDeleter {
 
     @Override
     public void failed(Outcome failure) {
+      doubts.note(failure, deleted);
       hasConflicted |= failure == Outcome.Aborted.CONFLICT;
     }
 
@@ -300,7 +347,7 @@ final class EphemeralDeleter {
     @Override
     public void done(long committed) {
       version = Math.max(version, committed);
-      context.settings().audit().record(requireNonNull(deleted));
+      doubts.settle(deleted, context.settings().audit());
       steps--;
       advance();
     }

@@ -6,6 +6,7 @@ import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.server.audit.AuditEvent;
+import io.signalbox.server.audit.Doubts;
 import io.signalbox.server.flow.Lane;
 import io.signalbox.server.schema.EvictionNotices;
 import io.signalbox.server.schema.Passwords;
@@ -18,7 +19,6 @@ import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.Watch;
 import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.tree.AclRaces;
-import io.signalbox.server.tree.DeleteEphemeral;
 import io.signalbox.server.tree.TreeTransaction;
 import io.signalbox.server.tree.Wants;
 import io.signalbox.server.txn.StoreContext;
@@ -138,6 +138,8 @@ public final class SessionTermination implements UnitOfWork {
 
   /** What the latest attempt does, for the audit log once it has committed. */
   private final List<AuditEvent> auditEvents = new ArrayList<>(2);
+
+  private final Doubts doubts = new Doubts();
 
   private SessionTermination(
       StoreContext context,
@@ -342,9 +344,9 @@ public final class SessionTermination implements UnitOfWork {
       return paths.isEmpty();
     }
     List<String> taken = EphemeralDeleter.fitting(paths, context);
-    takenItems = taken.size();
     long misses = view.misses();
-    taken.forEach(path -> new DeleteEphemeral(path).prefetch(txn.wants()));
+    taken = taken.subList(0, EphemeralDeleter.prefetch(taken, lookItems, txn.wants(), context));
+    takenItems = taken.size();
     boolean isAll = taken.size() == paths.size() && paths.size() < lookItems;
     // All further steps wait for this one, so it enters no race that there is no time to lose.
     if (view.misses() == misses
@@ -370,6 +372,7 @@ public final class SessionTermination implements UnitOfWork {
 
   @Override
   public void failed(Outcome failure) {
+    doubts.note(failure, auditEvents);
     if (failure == Outcome.Aborted.CONFLICT) {
       hasConflicted = true;
       endingAttempts -= endsSession() ? 1 : 0;
@@ -400,7 +403,7 @@ public final class SessionTermination implements UnitOfWork {
 
   @Override
   public void done(long version) {
-    auditEvents.forEach(context.settings().audit()::record);
+    doubts.settle(auditEvents, context.settings().audit());
     switch (requireNonNull(progress)) {
       case SPARED -> ended.accept(OptionalLong.empty());
       case LOOK_FURTHER -> lookFurther();

@@ -26,6 +26,18 @@ public final class Scheduler {
    */
   private static final int SAMPLING = 64;
 
+  /** The lanes' budget is at most this part of the loop's part of the heap. */
+  private static final int BUDGET_DIVISOR = 8;
+
+  /**
+   * Each batch in an ordinary room may read 170 kB, so a full room may hold half of this. A loop
+   * with less of the heap has rooms that are smaller in proportion.
+   */
+  private static final long HEAP_BYTES_FOR_FULL_ROOMS = 512 << 20;
+
+  /** That leaves room for some thirty writes. */
+  private static final long LEAST_HEAP_BYTES = 32 << 20;
+
   private record Client(Lane lane, String name) {}
 
   private final Loop loop;
@@ -50,18 +62,29 @@ public final class Scheduler {
 
   private final AtomicLong timesHeldBack = new AtomicLong();
 
+  /** For a loop that is not short of heap. */
   public Scheduler(Loop loop, InstantSource wallClock, CommitTime commitTime, long budgetBytes) {
+    this(loop, wallClock, commitTime, budgetBytes, Long.MAX_VALUE);
+  }
+
+  /** For a loop whose part of the heap has so many bytes. */
+  public Scheduler(
+      Loop loop, InstantSource wallClock, CommitTime commitTime, long budgetBytes, long heapBytes) {
     this.loop = loop;
     this.commitTime = commitTime;
-    this.budgetBytes = Math.max(MIN_BUDGET_BYTES, budgetBytes);
+    this.budgetBytes =
+        Math.max(MIN_BUDGET_BYTES, Math.min(budgetBytes, heapBytes / BUDGET_DIVISOR));
     // No one client can fill it.
     this.deadline = new Room(loop, this.budgetBytes * 9 / 8);
-    this.reads = new OrdinaryRoom(loop, wallClock, 0, 2 << 20, 2 << 20, () -> usualNanos);
-    this.writes = new OrdinaryRoom(loop, wallClock, 1, 8 << 20, 8 << 20, () -> usualNanos);
+    // A megabyte, unless the heap is small.
+    long unit =
+        (Math.clamp(heapBytes, LEAST_HEAP_BYTES, HEAP_BYTES_FOR_FULL_ROOMS) << 20)
+            / HEAP_BYTES_FOR_FULL_ROOMS;
+    this.reads = new OrdinaryRoom(loop, wallClock, 0, 2 * unit, 2 * unit, () -> usualNanos);
+    this.writes = new OrdinaryRoom(loop, wallClock, 1, 8 * unit, 8 * unit, () -> usualNanos);
     // A read is one of a write's two trips.
-    this.readPipelines =
-        new OrdinaryRoom(loop, wallClock, 2, 1 << 20, 1 << 20, () -> usualNanos / 2);
-    this.writePipelines = new OrdinaryRoom(loop, wallClock, 3, 1 << 20, 4 << 20, () -> usualNanos);
+    this.readPipelines = new OrdinaryRoom(loop, wallClock, 2, unit, unit, () -> usualNanos / 2);
+    this.writePipelines = new OrdinaryRoom(loop, wallClock, 3, unit, 4 * unit, () -> usualNanos);
     this.bulk = new Room(loop, Long.MAX_VALUE);
   }
 
@@ -119,6 +142,11 @@ public final class Scheduler {
     bulk.enter(loan.bytes());
     loan.begin();
     return loan;
+  }
+
+  /** What the lanes take their shares of. */
+  public long budgetBytes() {
+    return budgetBytes;
   }
 
   /** Whether so little is under way that extra commits may be spent on lowering latency. */

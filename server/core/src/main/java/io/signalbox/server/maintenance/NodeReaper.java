@@ -1,7 +1,9 @@
 package io.signalbox.server.maintenance;
 
 import io.micrometer.core.instrument.Counter;
+import io.signalbox.contract.Outcome;
 import io.signalbox.server.audit.AuditEvent;
+import io.signalbox.server.audit.Doubts;
 import io.signalbox.server.clock.AgreedWallClock;
 import io.signalbox.server.clock.LongClock;
 import io.signalbox.server.clock.StoreClock;
@@ -207,6 +209,7 @@ public final class NodeReaper {
     private final Candidate candidate;
     private final Reap reap;
     private final AclRaces aclRaces = new AclRaces();
+    private final Doubts doubts = new Doubts();
     private boolean reaps;
     private boolean lacksRoom;
 
@@ -291,9 +294,18 @@ public final class NodeReaper {
     public void done(long version) {
       if (reaps) {
         reaped.increment();
-        context.settings().audit().record(new AuditEvent.Reaped(candidate.path()));
       }
+      doubts.settle(auditEvents(), context.settings().audit());
       pass.visited(version);
+    }
+
+    @Override
+    public void failed(Outcome failure) {
+      doubts.note(failure, auditEvents());
+    }
+
+    private List<AuditEvent> auditEvents() {
+      return reaps ? List.of(new AuditEvent.Reaped(candidate.path())) : List.of();
     }
   }
 }

@@ -28,12 +28,14 @@ public record StoreContext(
   /** Of a {@link HedgedStore}. */
   public static final int MAX_COPIES = 32;
 
+  /** For a loop whose part of the heap has so many bytes. */
   public static StoreContext of(
       Loop loop,
       Store untimed,
       TailReader tailReader,
       Reserve reserve,
       Supplier<ServerSettings> currentSettings,
+      long heapBytes,
       InstantSource wallClock,
       MeterRegistry meters) {
     ServerSettings settings = currentSettings.get();
@@ -41,7 +43,8 @@ public record StoreContext(
     Tables tables = Tables.of(store.versionstamps());
     TailView tail = new TailView(loop, store, tables, tailReader);
     var scheduler =
-        new Scheduler(loop, wallClock, store.commitTime(), settings.tuning().readBudgetBytes());
+        new Scheduler(
+            loop, wallClock, store.commitTime(), settings.tuning().readBudgetBytes(), heapBytes);
     return new StoreContext(
         loop,
         store,

@@ -35,6 +35,7 @@ class ReadsTest {
           new TailReader(loop, store, 0),
           new Reserve(),
           () -> ServerSettings.DEFAULTS,
+          Long.MAX_VALUE,
           () -> Instant.EPOCH,
           new SimpleMeterRegistry());
   private final Accounts accounts =

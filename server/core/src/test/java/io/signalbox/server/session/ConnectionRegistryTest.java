@@ -42,6 +42,7 @@ class ConnectionRegistryTest {
           new TailReader(loop, store, 0),
           new Reserve(),
           () -> ServerSettings.DEFAULTS,
+          Long.MAX_VALUE,
           () -> Instant.EPOCH,
           new SimpleMeterRegistry());
   private final ConnectionRegistry registry =
