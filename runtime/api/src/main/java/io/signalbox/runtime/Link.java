@@ -141,6 +141,11 @@ public interface Link {
     return false;
   }
 
+  /** Whether the peer's machine has taken the link, as it does even for a paused process. */
+  default boolean hasConnected() {
+    return false;
+  }
+
   /** The other end. */
   Address peer();
 

@@ -163,6 +163,11 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
     }
   }
 
+  @Override
+  public boolean hasConnected() {
+    return isConnected;
+  }
+
   final SocketChannel socket() {
     return requireNonNull(socket);
   }

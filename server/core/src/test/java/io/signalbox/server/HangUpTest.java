@@ -73,6 +73,16 @@ class HangUpTest {
   }
 
   @Test
+  void whileOneOtherServerIsPausedAndOneServes() {
+    connect(10_000, true);
+
+    rig.server(0).setCut(true);
+    rig.server(2).pause();
+
+    assertEachIsAnsweredOrSentOnFor(timeout.multipliedBy(2));
+  }
+
+  @Test
   void whileOnlyItsLoopHasLostTheStore() {
     connect(10_000, false);
     rig.server(0).store().setCut(true);
@@ -161,6 +171,21 @@ class HangUpTest {
     connect(timeoutMillis, likeGo);
     rig.store.setOutage(true);
     rig.runFor(ofMillis(millis));
+    rig.store.setOutage(false);
+    rig.runFor(timeout);
+
+    assertThat(waiting).allMatch(Client::isConnected);
+  }
+
+  /** Node.js would go on to the paused server, and wait there for ever. */
+  @ParameterizedTest
+  @ValueSource(ints = {4000, 10_000})
+  void norDoesOneBesideAPausedServer(int timeoutMillis) {
+    connect(timeoutMillis, true);
+
+    rig.server(2).pause();
+    rig.store.setOutage(true);
+    rig.runFor(ofSeconds(20));
     rig.store.setOutage(false);
     rig.runFor(timeout);
 

@@ -64,5 +64,10 @@ public record InterceptedNetwork(
     public Address peer() {
       return link.peer();
     }
+
+    @Override
+    public boolean hasConnected() {
+      return link.hasConnected();
+    }
   }
 }

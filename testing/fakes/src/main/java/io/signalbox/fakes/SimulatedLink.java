@@ -151,6 +151,11 @@ final class SimulatedLink implements Link {
   }
 
   @Override
+  public boolean hasConnected() {
+    return other.loop != null;
+  }
+
+  @Override
   public Address peer() {
     return other.local;
   }

@@ -37,6 +37,7 @@ final class IsolationDetector {
   private long storeNanos;
   private boolean hasHadStore;
   private int confirmations;
+  private Standing besideSilentOnes = Standing.IN_DOUBT;
   private Standing standing = Standing.IN_DOUBT;
 
   IsolationDetector(Loop loop, Network network, Consumer<Standing> listener) {
@@ -71,18 +72,26 @@ final class IsolationDetector {
         loop,
         network,
         peers,
+        TIME_TO_ANSWER,
+        (census, hung) -> {
+          if (storeNanos == lostNanos) {
+            onFirstAnswers(census, hung);
+          }
+        },
         census -> {
           if (storeNanos == lostNanos) {
             onAnswers(census, loop.nowNanos() - askedNanos < INTERVAL.toNanos());
           }
         });
-    loop.schedule(
-        TIME_TO_ANSWER,
-        () -> {
-          if (storeNanos == lostNanos && standing == Standing.IN_TOUCH) {
-            set(Standing.IN_DOUBT);
-          }
-        });
+  }
+
+  private void onFirstAnswers(Peers.Census census, int hung) {
+    besideSilentOnes = hung > 0 && !census.anyServes() ? Standing.OUT_OR_HUNG : Standing.IN_DOUBT;
+    if (standing == Standing.IN_TOUCH
+        || standing == Standing.IN_DOUBT
+        || standing == Standing.OUT_OR_HUNG) {
+      set(besideSilentOnes);
+    }
   }
 
   private void onAnswers(Peers.Census census, boolean noneWasSilent) {
@@ -92,7 +101,7 @@ final class IsolationDetector {
     }
     if (!census.anyServes() && 2 * (census.answered() + 1) > peers.size() + 1) {
       confirmations = 0;
-      Standing withoutSome = noneWasSilent ? Standing.OUT_OR_GONE : Standing.IN_DOUBT;
+      Standing withoutSome = noneWasSilent ? Standing.OUT_OR_GONE : besideSilentOnes;
       set(census.answered() == peers.size() ? Standing.ALL_OUT : withoutSome);
     } else if (++confirmations >= CONFIRMATIONS) {
       LOG.warn(

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.ObjIntConsumer;
 
 /** Puts one {@link Inquiry} to every server at once. */
 record Servers(Loop loop, Network network) {
@@ -33,7 +34,21 @@ record Servers(Loop loop, Network network) {
   }
 
   CompletableFuture<Replies> askForReports(List<Member> members) {
-    return ask(members, id -> new Inquiry(id, null, null, null, null));
+    return ask(members, Servers::forReport);
+  }
+
+  /** The same, and also tells what has been said after so long, and how many are hung by then. */
+  CompletableFuture<Replies> askForReports(
+      List<Member> members, Duration soon, ObjIntConsumer<Replies> interim) {
+    Replies replies = new Replies(new LinkedHashMap<>(), new ArrayList<>());
+    List<Exchange> all = begin(members, Servers::forReport, replies);
+    loop.schedule(
+        soon, () -> interim.accept(replies, (int) all.stream().filter(Exchange::isHung).count()));
+    return end(all, replies);
+  }
+
+  private static Inquiry forReport(long id) {
+    return new Inquiry(id, null, null, null, null);
   }
 
   CompletableFuture<Replies> askForSessions(List<Member> members, SessionQuery query) {
@@ -61,10 +76,19 @@ record Servers(Loop loop, Network network) {
 
   private CompletableFuture<Replies> ask(List<Member> members, LongFunction<Inquiry> inquiryTo) {
     Replies replies = new Replies(new LinkedHashMap<>(), new ArrayList<>());
+    return end(begin(members, inquiryTo, replies), replies);
+  }
+
+  private List<Exchange> begin(
+      List<Member> members, LongFunction<Inquiry> inquiryTo, Replies replies) {
+    return members.stream()
+        .map(member -> new Exchange(member, inquiryTo.apply(member.id()), replies))
+        .toList();
+  }
+
+  private static CompletableFuture<Replies> end(List<Exchange> exchanges, Replies replies) {
     return CompletableFuture.allOf(
-            members.stream()
-                .map(member -> new Exchange(member, inquiryTo.apply(member.id()), replies).over)
-                .toArray(CompletableFuture[]::new))
+            exchanges.stream().map(it -> it.over).toArray(CompletableFuture[]::new))
         .thenApply(_ -> replies);
   }
 
@@ -98,6 +122,10 @@ record Servers(Loop loop, Network network) {
     @Override
     public void onClosed() {
       end();
+    }
+
+    private boolean isHung() {
+      return !over.isDone() && link.hasConnected();
     }
 
     private void end() {

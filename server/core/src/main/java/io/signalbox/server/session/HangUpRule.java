@@ -95,7 +95,7 @@ final class HangUpRule {
    */
   private boolean mayAgeWithoutUs(Connection connection) {
     return switch (standing) {
-      case IN_TOUCH -> false;
+      case IN_TOUCH, OUT_OR_HUNG -> false;
       case ALL_OUT, OUT_OR_GONE -> connection.mayBeGo();
       case IN_DOUBT, ISOLATED -> true;
     };

@@ -8,6 +8,9 @@ public enum Standing {
   ALL_OUT,
   /** Most say so, and the rest refuse to be asked. Those have died, or a firewall says so. */
   OUT_OR_GONE,
+  /** None says that it has the store, and one is hung. Node.js would wait there for ever. */
+  OUT_OR_HUNG,
+
   /** It has no store, or never had, and cannot tell whether some other server has. */
   IN_DOUBT,
   /** It has no store, and for seconds another server has had it, or most have not answered. */
