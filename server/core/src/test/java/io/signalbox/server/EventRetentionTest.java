@@ -117,6 +117,19 @@ class EventRetentionTest extends MovingWatcher {
             : watcher.setWatches(NONE, List.of("/x"), NONE));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Events go four minutes after a reply has followed them",
+      withExceptions = AssertionError.class)
+  void aClientThatHasMissedAReplyForMinutesKeepsItsSession() {
+    watcher.must(addWatch("/a", false));
+    watcher.stopReading();
+    watcher.send(set("/a", "v"));
+    rig.runFor(ofSeconds(400));
+
+    moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
+  }
+
   /** Curator opens a new session unasked, a timeout after its connection has ended. */
   @Test
   void andItsNodesAreGoneWithinATimeoutOfTheHangUp() {

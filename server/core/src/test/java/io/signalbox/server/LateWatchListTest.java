@@ -75,6 +75,21 @@ class LateWatchListTest extends MovingWatcher {
   }
 
   @Test
+  @ExpectedToFail(value = "No reply waits for a login", withExceptions = AssertionError.class)
+  void andAheadOfEveryLaterReply() {
+    writer.must(setAcl("/a", ANN_ALL));
+    watcher.must(AS_ANN, get("/a", true));
+    watcher.cut();
+    writer.must(set("/a", "v"));
+
+    moveWith(watcher.setWatches(List.of("/a"), NONE, NONE));
+    int read = watcher.xids;
+    watcher.must(AS_ANN, exists("/", false));
+
+    assertThat(watcher.transcript()).containsSubsequence("DATA_CHANGED /a", "reply " + read);
+  }
+
+  @Test
   void aHiddenChangeThatItMissedDoesNotSpendAListedWatch() {
     watcher.must(get("/a", true));
     watcher.cut();

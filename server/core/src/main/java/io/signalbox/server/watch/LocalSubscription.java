@@ -54,6 +54,9 @@ final class LocalSubscription {
   /** A piece on this connection has named it. */
   boolean wasListed;
 
+  /** It was presumed held, and a list may yet name it, which must find that it has fired. */
+  boolean mayBeListedLate;
+
   /** The version at which such a piece armed it. It had missed the changes through there. */
   long listedAt;
 

@@ -101,7 +101,11 @@ final class Retention {
   private long lastAnswered;
   private long lastUnconfirmed;
 
+  /** What was packed during a replay, before any round: where it ends, and its size. */
   private long unsentThrough;
+
+  private long unsentBytes;
+
   private long savedEvents;
   private long forgottenThrough;
 
@@ -311,7 +315,8 @@ final class Retention {
   /** Until they are folded, events count as their frames. */
   private long keptBytes() {
     long unfoldedBytes = toFold != null && isFoldDue() ? toFold.eventBytes - unloggedBytes : 0;
-    return olderBytes + Math.max(0, unfoldedBytes) + storedBytesAfter(droppedThrough);
+    long packedBytes = trimmedThrough() < unsentThrough ? unsentBytes : 0;
+    return olderBytes + packedBytes + Math.max(0, unfoldedBytes) + storedBytesAfter(droppedThrough);
   }
 
   /** Of one-shot watches, as of the last round. */
@@ -385,6 +390,10 @@ final class Retention {
         .filter(it -> it.delivered >= zxid)
         .findFirst()
         .ifPresent(it -> it.storedBytes += bytes);
+    if (rounds.isEmpty() && zxid <= unsentThrough) {
+      unsentBytes += bytes;
+      share.keep(keptBytes());
+    }
   }
 
   /** The store's log has been trimmed so far, and what is kept of that stretch is folded. */

@@ -125,6 +125,7 @@ final class SessionWatches implements HeldWatches {
     unlistedCount += (state == State.UNLISTED ? 1 : 0) - (local.is(State.UNLISTED) ? 1 : 0);
     presumedCount += (state == State.PRESUMED ? 1 : 0) - (local.is(State.PRESUMED) ? 1 : 0);
     heldCount += (local.is(State.IDLE) ? 1 : 0) - (state == State.IDLE ? 1 : 0);
+    local.mayBeListedLate |= state == State.PRESUMED;
     local.become(state);
   }
 
@@ -316,6 +317,7 @@ final class SessionWatches implements HeldWatches {
    */
   boolean armListed(LocalSubscription local, long zxid, long version) {
     local.isInWaitingList = false;
+    local.mayBeListedLate = false;
     if (local.is(State.ARMED) || local.firedAt > zxid) {
       return false;
     }
