@@ -86,10 +86,15 @@ public final class BlockFile {
 
     /** Empty blocks are left out. */
     public void add(ByteBuffer block) {
+      add(block, 0);
+    }
+
+    /** The same, with no sync until at least so much is waiting for one. */
+    public void add(ByteBuffer block, long bytesForASync) {
       if (block.hasRemaining()) {
         append(block);
       }
-      if (file.size() - syncedBytes >= MAX_UNSYNCED_BYTES) {
+      if (file.size() - syncedBytes >= Math.max(bytesForASync, MAX_UNSYNCED_BYTES)) {
         file.sync();
         syncedBytes = file.size();
       }

@@ -34,14 +34,18 @@ final class Carrier {
     return isAllowed && Math.max(bytesThisSecond, bytesLastSecond) <= bytesPerSecond;
   }
 
-  /** A leader that is not sent every section would have to wait for the others in any case. */
-  void onView(GossipView view) {
+  /**
+   * A leader that is not sent every section would have to wait for the others in any case. Half of
+   * the log's room is kept for entries that carry nothing, however long a checkpoint takes.
+   */
+  void onView(GossipView view, long uncheckpointedBytes) {
     Layout layout = view.layout();
     bytesPerSecond =
         tuning.carriedBytesPerSecond(view.data(self).usedBytes(), view.orderRoomBytes(tuning));
     isAllowed =
         layout.format() >= Release.FORMAT_0_4
             && view.hearsAll()
+            && uncheckpointedBytes < view.orderRoomBytes(tuning) / 2
             && view.reports().values().stream().noneMatch(it -> it.data().diskIsFull())
             && layout.placements().stream().allMatch(it -> it.includes(self));
   }

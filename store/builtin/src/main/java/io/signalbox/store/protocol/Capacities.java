@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -30,6 +31,9 @@ public record Capacities(Map<Integer, Message.Capacity> byNode) {
   /** A stage of a move leaves the rest of each node's room to the writes that come meanwhile. */
   private static final double MOST_FILL_IN_A_STAGE = 0.95;
 
+  /** Sizes are told only now and then, and writes go on meanwhile. */
+  private static final double MOST_FILL_BY_HEARSAY = 0.85;
+
   /** Those of these nodes alone. */
   public static Capacities of(Collection<Message.Capacity> heard, Collection<Integer> nodes) {
     Map<Integer, Message.Capacity> byNode = new TreeMap<>();
@@ -44,6 +48,20 @@ public record Capacities(Map<Integer, Message.Capacity> byNode) {
         .mapToLong(sizes -> partition < sizes.size() ? sizes.get(partition) : 0)
         .max()
         .orElse(0);
+  }
+
+  /** Whether a node would be well under its mark, were its partitions as these others have them. */
+  boolean wouldHaveRoom(Layout layout, int node, IntPredicate isWitness) {
+    long[] sizes = sizesIn(layout);
+    Capacities witnesses =
+        of(byNode.values(), byNode.keySet().stream().filter(isWitness::test).toList());
+    for (int partition = 0; partition < sizes.length; partition++) {
+      if (layout.replicas(partition).stream().anyMatch(witnesses.byNode::containsKey)) {
+        sizes[partition] = witnesses.sizeOf(partition);
+      }
+    }
+    return byNode.get(node) instanceof Message.Capacity own
+        && share(node, layout::holders, sizes) < MOST_FILL_BY_HEARSAY * own.dataBytes();
   }
 
   /** Why the node may not be removed, in the operator's words. Empty if it may. */

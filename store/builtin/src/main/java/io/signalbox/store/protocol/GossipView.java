@@ -137,11 +137,29 @@ public record GossipView(
     return Rounds.period(highestRound()) - Rounds.period(round);
   }
 
-  /** A node whose disk keeps it from applying would never see a delete, and counts as dead. */
+  /**
+   * A node whose disk keeps it from applying counts as dead. One that is only behind, or only has
+   * such a disk, may hold what has been deleted. It is as full as the others' copies would make it.
+   */
   public boolean hasFullMemory(int node) {
-    Report.Data data = data(node);
-    return data.memoryIsFull()
-        && !((order(node).hangs() || data.cannotLog()) && periodsBehind(data.appliedRound()) > 1);
+    if (!data(node).memoryIsFull() || (hasStuckDisk(node) && isBehind(node))) {
+      return false;
+    }
+    return isCurrent(node)
+        || !capacities.wouldHaveRoom(
+            layout, node, it -> isCurrent(it) && data(it).obstacle().isEmpty());
+  }
+
+  private boolean isCurrent(int node) {
+    return !hasStuckDisk(node) && !isBehind(node);
+  }
+
+  private boolean hasStuckDisk(int node) {
+    return order(node).hangs() || data(node).cannotLog();
+  }
+
+  private boolean isBehind(int node) {
+    return periodsBehind(data(node).appliedRound()) > 1;
   }
 
   /** Whether a voter syncs the order log much more slowly than the best of them. */

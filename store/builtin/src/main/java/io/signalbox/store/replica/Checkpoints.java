@@ -40,6 +40,8 @@ final class Checkpoints {
 
   private static final int TIGHT_PACE_FACTOR = 8;
 
+  private static final long MAX_BYTES_FOR_A_SYNC = 16 << 20;
+
   /**
    * With no peer to copy from for this long, the node's own older checkpoint is the best there is.
    */
@@ -95,6 +97,9 @@ final class Checkpoints {
 
   /** The files' loop reads it. */
   private volatile long bytesPerSecond;
+
+  /** Of the files' loop: how long its last sync took that had next to nothing to write. */
+  private long bareSyncMillis;
 
   Checkpoints(
       NodeContext context,
@@ -399,7 +404,7 @@ final class Checkpoints {
                       files.schedule(
                           Duration.ofSeconds(block.remaining()).dividedBy(bytesPerSecond),
                           () -> writeNextBlock(partition, source, tempFile));
-                      tempFile.add(block);
+                      tempFile.add(block, bytesForASync());
                     } else {
                       publish(partition, source, tempFile);
                     }
@@ -407,10 +412,18 @@ final class Checkpoints {
             });
   }
 
+  /** So that slow syncs alone do not keep a checkpoint far from its pace. */
+  private long bytesForASync() {
+    return Math.min(
+        MAX_BYTES_FOR_A_SYNC, bareSyncMillis * StoreTuning.MIN_CHECKPOINT_BYTES_PER_SECOND / 1000);
+  }
+
   private void publish(int partition, PartitionFile source, BlockFile.TempFile tempFile) {
     long bytes = tempFile.size();
     tempFile.finish();
+    long finishedNanos = files.nowNanos();
     tempFile.publish();
+    bareSyncMillis = Duration.ofNanos(files.nowNanos() - finishedNanos).toMillis();
     shards.loopOf(partition).execute(source::onSaved);
     context
         .loop()
