@@ -186,7 +186,7 @@ public final class QuotaLedger {
     if (!changes.isEmpty()) {
       changes.forEach((path, change) -> table.add(path, change, lastPath.hashCode(), into));
       peaks.forEach((quota, growth) -> claim(quota, growth, into));
-      changes.keySet().forEach(path -> table.logs().dependOnClosed(path, into));
+      changes.keySet().forEach(path -> table.logs().dependOnState(path, into));
       for (int number = 0; number < logged.size(); number++) {
         Logged entry = logged.get(number);
         table.logs().append(entry.quota, number, entry.path, entry.change, into);

@@ -198,12 +198,14 @@ public final class Quotas {
   public void openLog(String path, TransactionBuilder into) {
     into.dependOn(Keyspace.baseline(path));
     logs.open(path, into);
+    logs.changeState(path, into);
     announce(into);
   }
 
   /** The same transaction must change the baseline. */
   public void closeLog(String path, TransactionBuilder into) {
     logs.close(path, into);
+    logs.changeState(path, into);
     announce(into);
   }
 

@@ -44,9 +44,9 @@ public final class UsageLogs {
     return new RangeRead<>(new Range(flag, flag.successor()), 1, rows -> !rows.isEmpty());
   }
 
-  /** Makes a transaction that logs nothing conflict with the opening of the log. */
-  public void dependOnClosed(String quota, TransactionBuilder into) {
-    into.dependOn(opening(quota));
+  /** Makes a transaction conflict with the opening or closing of the log by a count. */
+  public void dependOnState(String quota, TransactionBuilder into) {
+    into.dependOn(state(quota));
   }
 
   /** A transaction's entries must differ in their numbers. */
@@ -71,7 +71,11 @@ public final class UsageLogs {
 
   void open(String quota, TransactionBuilder into) {
     into.add(new Mutation.Set(flag(quota), Keyspace.PRESENT));
-    into.add(new Mutation.Clear(opening(quota)));
+  }
+
+  /** Aborts the writers that have gone by the log's last state. */
+  void changeState(String quota, TransactionBuilder into) {
+    into.add(new Mutation.Clear(state(quota)));
   }
 
   void close(String quota, TransactionBuilder into) {
@@ -89,7 +93,7 @@ public final class UsageLogs {
     return Keyspace.openUsageLogs().append(quota.getBytes(UTF_8));
   }
 
-  private static Key opening(String quota) {
+  private static Key state(String quota) {
     return Keyspace.turn("usage log " + Integer.toHexString(quota.hashCode()));
   }
 }
