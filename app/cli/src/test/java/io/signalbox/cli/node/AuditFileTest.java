@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The test takes the place of the writing thread, so it decides how slow the disk is. */
 class AuditFileTest {
@@ -101,6 +102,16 @@ class AuditFileTest {
     log.flush();
 
     assertThat(file()).content().containsSubsequence("count=3\t", "/kept").doesNotContain("/lost");
+  }
+
+  /** A server sends the reply as soon as this call returns, and may then crash. */
+  @Test
+  @ExpectedToFail("Lines wait in the heap for up to 50 ms.")
+  void aLineIsInTheFileBeforeAnyReplyCanFollowIt() {
+    new AuditFile(file(), Long.MAX_VALUE, meters, "serverStart")
+        .record(new AuditEvent.Ended(1, false));
+
+    assertThat(file()).content().contains("closeSession");
   }
 
   private Path file() {

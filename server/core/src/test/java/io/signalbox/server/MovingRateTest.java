@@ -1,0 +1,33 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.set;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A rate holds within a fifth for a session that never stays long on one server. */
+class MovingRateTest extends WithOperator {
+  private static final int SECONDS = 30;
+
+  @Test
+  @ExpectedToFail("It leaves each server before its share there has grown.")
+  void thoughItGoesOnAfterFifteenRequests() {
+    int servers = 3;
+    int rate = 100;
+    int requests = 15;
+    rig.runFor(Duration.ofSeconds(1));
+    limit(path("/"), rate, 0, 0, 0);
+    Client client = rig.connect(0);
+    int writes = 0;
+    for (Duration end = rig.now().plusSeconds(SECONDS); rig.now().compareTo(end) < 0; ) {
+      client.must(set("/", ""));
+      if (++writes % requests == 0) {
+        client.connect(writes / requests % servers);
+      }
+    }
+
+    assertThat((double) writes / SECONDS / rate).isBetween(0.8, 1.2);
+  }
+}

@@ -1,0 +1,46 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.exists;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.protocol.ErrorCode;
+import io.signalbox.server.config.ClientLimits;
+import io.signalbox.server.config.MemoryShares;
+import io.signalbox.server.config.ServerSettings;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What the clients of one address can take of a server. */
+class OneAddressTest extends WithOperator {
+  @Test
+  @ExpectedToFail("The memory for watches is shared by session, and not by address.")
+  void itsManySessionsLeaveRoomForAnothersWatches() {
+    ServerSettings usual = ServerSettings.DEFAULTS;
+    ClientLimits small = usual.limits().withMemory(new MemoryShares(64 << 20, 64 << 10, 64 << 20));
+    rig = new Rig(1, 1, usual.with(usual.secrets(), small, usual.audit()));
+    for (int i = 0; i < 500; i++) {
+      Client greedy = clientAt("10.0.0.1");
+      greedy.connect(0);
+      greedy.call(exists("/" + i, true));
+    }
+    Client modest = clientAt("10.0.0.2");
+    modest.connect(0);
+
+    assertThat(modest.outcomes(Client.times(5, i -> exists("/lock-" + i, true))))
+        .containsOnly(ErrorCode.NO_NODE);
+  }
+
+  @Test
+  @ExpectedToFail("No limit counts a login, or a list of watches.")
+  void itsLoginsStayWithinItsLimit() {
+    limit(address("10.0.0.0/8"), 10, 10, 1000, 0);
+    Client greedy = clientAt("10.0.0.1");
+    greedy.connect(0);
+    IntStream.range(0, 2000).forEach(_ -> greedy.send(Client.auth("digest", "ann:secret")));
+    rig.runFor(ofSeconds(2));
+
+    assertThat(greedy.frames.size()).isLessThan(200);
+  }
+}
