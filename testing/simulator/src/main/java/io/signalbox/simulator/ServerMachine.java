@@ -30,6 +30,9 @@ final class ServerMachine extends Machine {
   /** Long enough for a session to expire, and short enough for a transaction not to. */
   private static final int MAX_HOLD_MILLIS = 4800;
 
+  /** The promise of a prompt cleanup leaves the expirer no time for longer ones. */
+  private static final int MAX_CLEANER_HOLD_MILLIS = 1000;
+
   /** The least that a commit of its expirer takes. */
   Duration cleanupTime = Duration.ZERO;
 
@@ -59,12 +62,12 @@ final class ServerMachine extends Machine {
     Function<Loop, Store> shared = backend.connectThrough(name, carrier);
     // Loops share a tail on the built-in store, and each has its own on FoundationDB.
     Optional<Server.Uplink> uplink =
-        Optional.of(new Server.Uplink(carrier, tap(shared, carrier, false)))
+        Optional.of(new Server.Uplink(carrier, tap(shared, carrier, MAX_HOLD_MILLIS)))
             .filter(_ -> !world.dice().oneIn(3));
     List<Server.LoopContext> owning = new ArrayList<>();
     for (int i = 0; i < world.shape().serverLoops(); i++) {
-      owning.add(newSeat(shared, uplink, false));
-      serving.add(newSeat(shared, uplink, false));
+      owning.add(newSeat(shared, uplink, MAX_HOLD_MILLIS));
+      serving.add(newSeat(shared, uplink, MAX_HOLD_MILLIS));
     }
     var peering =
         new Server.Peering(
@@ -75,8 +78,8 @@ final class ServerMachine extends Machine {
         Server.start(
             serving,
             owning,
-            newSeat(loop -> backend.connect(name, loop), Optional.empty(), true),
-            newSeat(loop -> backend.connect(name, loop), Optional.empty(), true),
+            newSeat(loop -> backend.connect(name, loop), Optional.empty(), MAX_CLEANER_HOLD_MILLIS),
+            newSeat(loop -> backend.connect(name, loop), Optional.empty(), MAX_CLEANER_HOLD_MILLIS),
             peering,
             world.shape().layer(),
             this::now,
@@ -85,19 +88,21 @@ final class ServerMachine extends Machine {
   }
 
   private Server.LoopContext newSeat(
-      Function<Loop, Store> connect, Optional<Server.Uplink> uplink, boolean cleansUp) {
+      Function<Loop, Store> connect, Optional<Server.Uplink> uplink, int maxHoldMillis) {
     Loop loop = newLoop();
-    Store store = tap(connect, loop, cleansUp);
+    Store store = tap(connect, loop, maxHoldMillis);
     return new Server.LoopContext(
         loop, store, newRandom(), uplink.orElse(new Server.Uplink(loop, store)));
   }
 
-  private Store tap(Function<Loop, Store> connect, Loop loop, boolean cleansUp) {
+  private Store tap(Function<Loop, Store> connect, Loop loop, int maxHoldMillis) {
     return new TappedStore(
         seams.store().apply(connect.apply(loop)),
         loop,
-        () -> nextHold(commitHoldOdds).plus(cleansUp ? cleanupTime : Duration.ZERO),
-        () -> nextHold(readHoldOdds),
+        () ->
+            nextHold(commitHoldOdds, maxHoldMillis)
+                .plus(maxHoldMillis == MAX_CLEANER_HOLD_MILLIS ? cleanupTime : Duration.ZERO),
+        () -> nextHold(readHoldOdds, maxHoldMillis),
         world.counters());
   }
 
@@ -149,9 +154,9 @@ final class ServerMachine extends Machine {
     }
   }
 
-  private Duration nextHold(int odds) {
+  private Duration nextHold(int odds, int maxMillis) {
     return odds > 0 && world.dice().oneIn(odds)
-        ? world.dice().millis(MAX_HOLD_MILLIS / 50, MAX_HOLD_MILLIS)
+        ? world.dice().millis(maxMillis / 50, maxMillis)
         : Duration.ZERO;
   }
 
