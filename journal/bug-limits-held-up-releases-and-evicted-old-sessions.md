@@ -23,7 +23,7 @@ So a younger session that adds a password which has no room left is taken away, 
 **A release still waits for up to T/3 while a credit is owed** (`TenantLimitsTest.norDoesItWaitForMoreThanASecond`, expected to fail). Order, the rate and an answer without error cannot all hold for one that must not wait.
 We refused the calls ahead of it after a second, and undid that. A tester of the fix showed that eighty kazoo threads that only took locks then kept losing their calls and connections, where they had only been slowed.
 
-**A wrong password still uses up a user's rates** (`StrangersTest.norHerRate`, expected to fail). We weighed two ways, and built neither. Buckets for each password let a stranger make every server keep and exchange any number of them, on the loop that keeps time.
+**A wrong password still used up a user's rates,** which has [since been mended](bug-a-wrong-password-used-up-a-rate.md). We weighed two ways, and built neither. Buckets for each password let a stranger make every server keep and exchange any number of them, on the loop that keeps time.
 To bind a limit to the passwords that are connected when it is set makes it lapse in silence when one is changed.
 
 **Tests.** In `StrangersTest`: `aReleaseBehindThousandsOfLimitedCallsFreesTheLock`, `aWrongPasswordDoesNotUseUpAUsersLimit` and the next. In `TenantLimitsTest`: `anOldSessionStaysThoughItsFirstConnectionUnderTheLimitBrokeBeforeItsLogin` and the next.

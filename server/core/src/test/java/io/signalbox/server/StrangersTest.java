@@ -31,7 +31,6 @@ import org.apache.zookeeper.proto.CreateRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No client can take another's session, rights or share of a server. */
 class StrangersTest extends WithOperator {
@@ -159,7 +158,6 @@ class StrangersTest extends WithOperator {
   }
 
   @Test
-  @ExpectedToFail("A rate goes by the user's name, whatever the password.")
   void norHerRate() {
     client.must(Client.auth("digest", "ann:right"));
     limit(user("digest:ann"), 10, 0, 0, 0);

@@ -68,6 +68,12 @@ public final class Bucket {
     return taken;
   }
 
+  /** Whether it owes nothing. */
+  public synchronized boolean isSettled(long nowNanos) {
+    supply(nowNanos);
+    return lent == 0 && supplied >= reserved;
+  }
+
   /** Gives a ticket for {@link #nanosUntil}. */
   synchronized double reserve(long tokens, long nowNanos) {
     supply(nowNanos);

@@ -1,7 +1,5 @@
 package io.signalbox.server.session;
 
-import static java.util.Objects.requireNonNull;
-
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.expiry.SessionTermination;
@@ -16,6 +14,7 @@ import io.signalbox.server.tenants.Seats.Owed;
 import io.signalbox.server.tenants.Subject;
 import io.signalbox.server.txn.StoreContext;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,12 +41,17 @@ final class Enforcer {
   private final RandomGenerator random;
   private final Counter banned;
   private RuleKeeper.InForce rules = RuleKeeper.InForce.NONE;
-  private Map<ActiveLimit, Taps> taps = Map.of();
+  private final LoopTaps taps;
+
+  /** One for each limit, as for a client with no password. */
+  private List<LoopTaps.Held> plainTaps = List.of();
+
   private final Tariff tariff = new Tariff();
   private Deque<Waiter> waiters = new ArrayDeque<>();
 
   Enforcer(StoreContext context, Seats seats, RandomGenerator random) {
     this.context = context;
+    this.taps = new LoopTaps(context.loop());
     this.seats = seats;
     this.random = random;
     this.banned = context.meters().counter("signalbox.connections.banned");
@@ -55,20 +59,19 @@ final class Enforcer {
 
   void setRules(RuleKeeper.InForce inForce, List<Connection> connections) {
     List<Subject> changed = inForce.differencesFrom(rules);
-    Map<ActiveLimit, Taps> next = new LinkedHashMap<>();
+    List<LoopTaps.Held> next = new ArrayList<>();
     Map<String, Taps> byPath = new LinkedHashMap<>();
     for (ActiveLimit limit : inForce.limits()) {
-      Taps its =
-          taps.get(limit) instanceof Taps old ? old : new Taps(context.loop(), limit.buckets());
-      next.put(limit, its);
+      next.addAll(taps.hold(List.of(limit), Credentials.NONE));
       if (limit.rule().subject().kind() == Subject.Kind.PATH) {
-        byPath.put(limit.rule().subject().name(), its);
+        byPath.put(limit.rule().subject().name(), next.getLast().taps);
       }
     }
     rules = inForce;
-    taps = next;
+    plainTaps.forEach(LoopTaps.Held::release);
+    plainTaps = next;
     boolean hadSubtrees = tariff.hasSubtrees();
-    tariff.setLimits(byPath, next.values());
+    tariff.setLimits(byPath, next.stream().map(it -> it.taps).toList());
     for (Connection connection : connections) {
       if (connection.isServing()
           && (hadSubtrees != tariff.hasSubtrees()
@@ -100,7 +103,7 @@ final class Enforcer {
   }
 
   void reportUse() {
-    taps.values().forEach(Taps::reportUse);
+    taps.reportUse();
   }
 
   /** Whether a handshake is to be hung up on unread, so that it is not even a sign of life. */
@@ -158,8 +161,7 @@ final class Enforcer {
       restraint = new Restraint(context, connection, tariff);
       connection.restrain(restraint);
     }
-    restraint.setLimits(
-        List.copyOf(limits.stream().map(it -> requireNonNull(taps.get(it))).toList()));
+    restraint.payFrom(taps.hold(limits, connection.credentials()));
     if (bans.isEmpty()) {
       count(connection, restraint, onSessions(limits), occasion);
       return;

@@ -40,6 +40,8 @@ final class Restraint extends Throttle {
 
   Credentials countedAs = Credentials.NONE;
 
+  private List<LoopTaps.Held> held = List.of();
+
   /** How many things keep it from all reads and writes: a ban, or a seat that it does not have. */
   private int bars;
 
@@ -192,6 +194,13 @@ final class Restraint extends Throttle {
     return isLeaving || givesUpCalls ? ErrorCode.CONNECTION_LOSS : null;
   }
 
+  /** It takes over their release. The caller must offer the connection's calls again. */
+  void payFrom(List<LoopTaps.Held> taps) {
+    held.forEach(LoopTaps.Held::release);
+    held = taps;
+    setLimits(List.copyOf(taps.stream().map(it -> it.taps).toList()));
+  }
+
   void bar() {
     bars++;
   }
@@ -211,6 +220,8 @@ final class Restraint extends Throttle {
     stopWaiting();
     counted.forEach(limit -> limit.noteConnected(-1));
     counted = List.of();
+    held.forEach(LoopTaps.Held::release);
+    held = List.of();
     if (deadline != null) {
       deadline.cancel();
     }

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.flow.Bucket;
 import io.signalbox.server.flow.Rate;
 import java.util.ArrayList;
@@ -28,19 +29,34 @@ public final class ActiveLimit {
               "Connections closed for waiting too long for a limit, and sessions that it had no room for",
           "connected", "The sessions on this server that count against a limit");
 
+  private record Bound(long perSecond, Bucket.Counts counts) {}
+
   private final Rule.Limit rule;
   private final MeterRegistry registry;
   private final List<Meter> meters = new ArrayList<>();
-  private final Map<Rate, Bucket> buckets = new EnumMap<>(Rate.class);
+  private final Map<Rate, Bound> rates = new EnumMap<>(Rate.class);
+  private final int servers;
+  private final PasswordPurses passwordPurses;
+  private final Purse purse;
+  private final Purse sparePurse;
   private final AtomicInteger connected = new AtomicInteger();
   private final @Nullable Counter refusedSessions;
 
-  ActiveLimit(Rule.Limit rule, int servers, long nowNanos, MeterRegistry registry) {
+  ActiveLimit(
+      Rule.Limit rule,
+      int servers,
+      PasswordPurses passwordPurses,
+      long nowNanos,
+      MeterRegistry registry) {
     this.rule = rule;
+    this.servers = servers;
+    this.passwordPurses = passwordPurses;
     this.registry = registry;
-    addBucket(Rate.WRITES, rule.writes(), servers, nowNanos);
-    addBucket(Rate.READS, rule.reads(), servers, nowNanos);
-    addBucket(Rate.BYTES, rule.bytes(), servers, nowNanos);
+    addRate(Rate.WRITES, rule.writes());
+    addRate(Rate.READS, rule.reads());
+    addRate(Rate.BYTES, rule.bytes());
+    purse = newPurse("", nowNanos);
+    sparePurse = newPurse(" with other passwords", nowNanos);
     refusedSessions = rule.sessions() > 0 ? counter("refused", "sessions") : null;
     if (rule.sessions() > 0) {
       gauge("bound", "sessions", rule::sessions);
@@ -52,9 +68,39 @@ public final class ActiveLimit {
     return rule;
   }
 
-  /** One for each of its rates. */
-  public Map<Rate, Bucket> buckets() {
-    return buckets;
+  /** The purses from all of which this client must pay. Each must be released once. */
+  public List<Purse> hold(Credentials client, long nowNanos) {
+    List<Long> passwords = rule.subject().passwordsOf(client);
+    return passwords.isEmpty() || rates.isEmpty()
+        ? List.of(purse)
+        : passwords.stream()
+            .distinct()
+            .map(it -> passwordPurses.hold(this, it, client.address(), nowNanos))
+            .distinct()
+            .toList();
+  }
+
+  public void release(Purse held) {
+    passwordPurses.release(held);
+  }
+
+  /** Those that last as long as it does. */
+  List<Purse> ownPurses() {
+    return rule.subject().kind() == Subject.Kind.USER ? List.of(purse, sparePurse) : List.of(purse);
+  }
+
+  Purse sparePurse() {
+    return sparePurse;
+  }
+
+  Purse newPurse(String suffix, long nowNanos) {
+    Map<Rate, Bucket> buckets = new EnumMap<>(Rate.class);
+    rates.forEach(
+        (rate, it) ->
+            buckets.put(
+                rate,
+                new Bucket(it.perSecond, (double) it.perSecond / servers, it.counts, nowNanos)));
+    return new Purse(rule.subject() + suffix, buckets);
   }
 
   /** So many more of its sessions are connected to this server. */
@@ -70,13 +116,13 @@ public final class ActiveLimit {
     meters.forEach(registry::remove);
   }
 
-  private void addBucket(Rate rate, long perSecond, int servers, long nowNanos) {
+  private void addRate(Rate rate, long perSecond) {
     if (perSecond > 0) {
       String of = rate.name().toLowerCase(Locale.ROOT);
       gauge("bound", of, () -> perSecond);
       var counts =
           new Bucket.Counts(counter("used", of), counter("delayed", of), counter("refused", of));
-      buckets.put(rate, new Bucket(perSecond, (double) perSecond / servers, counts, nowNanos));
+      rates.put(rate, new Bound(perSecond, counts));
     }
   }
 

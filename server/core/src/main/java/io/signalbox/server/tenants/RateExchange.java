@@ -1,5 +1,6 @@
 package io.signalbox.server.tenants;
 
+import io.signalbox.contract.Limits;
 import io.signalbox.server.flow.Bucket;
 import io.signalbox.server.flow.Rate;
 import io.signalbox.server.schema.Fields;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,12 +29,18 @@ final class RateExchange {
   /** On slow disks ticks come in bursts, and so short a time says nothing of a rate. */
   private static final Duration MIN_INTERVAL = Duration.ofMillis(50);
 
+  /** As many as fit in a note. Any more are rates that the other servers do not hear of. */
+  private static final int MAX_USES = Limits.MAX_VALUE_BYTES / (Long.BYTES + Float.BYTES);
+
   private record Use(long rate, float perSecond) {}
 
   private record Shared(long rate, RateShare share) {}
 
   private final StoreContext context;
   private final long self;
+  private final PasswordPurses passwordPurses;
+  private Set<ActiveLimit> limits = Set.of();
+  private List<Purse> ofPasswords = List.of();
   private Map<Bucket, Shared> shares = Map.of();
   private long exchangedNanos;
   private boolean isReading;
@@ -40,18 +48,28 @@ final class RateExchange {
   /** Whether the store may have a note of this server's. */
   private boolean hasNote;
 
-  RateExchange(StoreContext context, long self) {
+  RateExchange(StoreContext context, long self, PasswordPurses passwordPurses) {
+    this.passwordPurses = passwordPurses;
     this.context = context;
     this.self = self;
     this.exchangedNanos = context.loop().nowNanos();
   }
 
-  void setLimits(List<ActiveLimit> limits) {
+  void setLimits(List<ActiveLimit> inForce) {
+    limits = new LinkedHashSet<>(inForce);
+    setPurses(passwordPurses.sweep(limits, context.loop().nowNanos()));
+  }
+
+  private void setPurses(List<Purse> passwords) {
+    ofPasswords = passwords;
+    List<Purse> purses = new ArrayList<>();
+    limits.forEach(limit -> purses.addAll(limit.ownPurses()));
+    purses.addAll(passwords);
     long nowNanos = context.loop().nowNanos();
     Map<Bucket, Shared> next = new LinkedHashMap<>();
-    for (ActiveLimit limit : limits) {
-      for (Map.Entry<Rate, Bucket> each : limit.buckets().entrySet()) {
-        long id = RuleTable.idOf(each.getKey() + " of " + limit.rule().subject());
+    for (Purse purse : purses) {
+      for (Map.Entry<Rate, Bucket> each : purse.buckets().entrySet()) {
+        long id = RuleTable.idOf(each.getKey() + " of " + purse.name());
         Bucket bucket = each.getValue();
         next.put(
             bucket, shares.getOrDefault(bucket, new Shared(id, new RateShare(bucket, nowNanos))));
@@ -68,6 +86,10 @@ final class RateExchange {
       return;
     }
     exchangedNanos = nowNanos;
+    List<Purse> passwords = passwordPurses.sweep(limits, nowNanos);
+    if (!passwords.equals(ofPasswords)) {
+      setPurses(passwords);
+    }
     Set<Long> servers = new HashSet<>(List.of(self));
     members.forEach(member -> servers.add(member.id()));
     byte[] note = sample(servers.size(), nowNanos);
@@ -91,9 +113,10 @@ final class RateExchange {
   private byte[] sample(int servers, long nowNanos) {
     return Fields.encode(
         out -> {
+          int uses = 0;
           for (Shared each : shares.values()) {
             float use = each.share.sample(servers, nowNanos);
-            if (use > 0) {
+            if (use > 0 && uses++ < MAX_USES) {
               out.writeLong(each.rate);
               out.writeFloat(use);
             }

@@ -59,6 +59,7 @@ public final class RuleKeeper {
   private final LongUnaryOperator announced;
 
   private final Consumer<InForce> listener;
+  private final PasswordPurses passwordPurses = new PasswordPurses();
   private final RateExchange exchange;
   private Rules rules = new Rules(List.of());
   private InForce inForce = InForce.NONE;
@@ -80,7 +81,7 @@ public final class RuleKeeper {
     this.wallClock = wallClock;
     this.announced = announced;
     this.listener = listener;
-    this.exchange = new RateExchange(context, server);
+    this.exchange = new RateExchange(context, server, passwordPurses);
   }
 
   public void onTick(ClusterView cluster) {
@@ -138,7 +139,8 @@ public final class RuleKeeper {
     }
     long nowNanos = context.loop().nowNanos();
     for (Rule.Limit limit : limits) {
-      active.computeIfAbsent(limit, it -> new ActiveLimit(it, servers, nowNanos, context.meters()));
+      active.computeIfAbsent(
+          limit, it -> new ActiveLimit(it, servers, passwordPurses, nowNanos, context.meters()));
     }
     return List.copyOf(active.values());
   }
