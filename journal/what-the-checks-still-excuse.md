@@ -24,7 +24,7 @@ Each test that is named with a new check has a spoiled record. It was run agains
 | A persistent watch's repeats were only counted. | Put right for events that a zxid has confirmed. Others may come again, even after a drain, since a proxy's close proves nothing. |
 | A live client could expire long after a fault of its server, and age for 0.75 s at each end of an outage. | Put right (`aSessionAgesAtTheEdgesOfAnOutage`). The last 0.5 s of an outage's record are left out, since the outage is then over. Only the model store's partial outages are declared. |
 | Go without a list could wait for its second ping. | Stays for Go, which shows a repeat to its program. The reason, that nothing tells of a list to come, was **refuted for Node.js**, which hides one, and is now answered at once. Without the excuse, 1 of 80 seeds with pile-ups failed. `StalledListTest` has a marked test. |
-| The simulator held the expirer's calls for 1 s at most. | Put right: 4.8 s, like all others. No seed has failed by it. |
+| The simulator held the expirer's calls for 1 s at most. | **Tried, and taken back.** At 4.8 s, some 1,500 runs deleted nothing early, but one cleanup ended at T + 6.8 s, while two servers' calls were held. That would fail one build in ten. `HeldCleanupTest` has the case, marked. |
 | It gave a lone store node no old disk. | Stays. Acknowledged writes are then gone, so every such run must break *durable*. `LoneOldDiskTest` and `SetBackStoreTest` check what can be had. |
 | A cleanup's events were not checked against the ACL. | Put right. |
 | With `--connect` the whole run was one fault. | Put right by `--fault-file`. That was tried on one run, and has no test. |
@@ -42,6 +42,7 @@ Each test that is named with a new check has a spoiled record. It was run agains
 | No empty piece after a full last one, where T is at most 4 s | 2 of 400 | The known wait behind a full piece, and the repeat at its end | No. Stock clients meet that with one long list in 3,000, and the checker would need two new excuses. |
 
 The first seed with pile-ups also found that a Node.js client with a lock was never served, if its pings came 0.7 s late while it waited: `StalledListTest.evenIfItsPingsAreLate`.
+One plain seed of 500 found an event that came twice on one connection, after a failed read ahead of a late list. Both are fixed.
 
 ## The tests
 
