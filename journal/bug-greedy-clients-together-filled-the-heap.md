@@ -88,3 +88,5 @@ To send heavy pipelines to the loop for large requests would not end that, since
 **A cost that a tester found.** Loans stop for a second whenever the server holds any client back, however briefly. Beside one client that set two nodes of 300 kB each second, a pipeline of 2,000 deletes of 16 kB nodes took 8.5 s, where it had taken 0.7 s.
 
 These last two have since been mended: see [account-once.md](account-once.md).
+
+**On the way to 0.5,** `bench greedy --only-together --children 300000 --fill-mb 100 --seed 4003` passed on three crowded cores, with heaps of 2 GB. No answer was wrong, and no honest session expired. The longest honest wait was 2.998 s, of 3 allowed, and the p99 1.2 s. So the waits are still there. The single kinds were not run.
