@@ -19,12 +19,17 @@
 So the rule for fast streams is gone. Events stay while there is room, up to a million or 256 MB, since Java queues without a bound what its program has yet to handle.
 By reading, a replay of a shared watch could also have missed in silence what was trimmed under it. Each of its pages now checks that.
 
-**Results.** Eight stock Java listeners heard 0.45 MB/s of random names each, over links of 1 MB/s, with heaps of 700 MB. In 230 s each was sent on once or twice. None had a gap or expired, and no write was refused. When they were first sent on, that load filled the store.
+**Results.** Eight stock Java listeners heard 0.45 MB/s of random names each, over links of 1 MB/s, with heaps of 700 MB. In 500 s each was sent on two to seven times. None had a gap or expired, where four had expired before.
+But their replays filled the store for a minute, and 71 writes were refused. A replaying session's log counted against no room, so the others took that too. It is now charged as it is packed.
+One further run, of 340 s, had no refusal. That proves little, since its listeners were sent on at other times, and the charge has no test of its own.
 
-**The cost.** Those listeners used to stay connected and up to date. Now they get each event twice, and were up to 15,100 of 48,850 changes, or 66 s, behind. A replay after a break may be sixteen times as long. The store may hold another twelfth of a server's heap.
+**An attempt to spare the repeats.** A server can [keep the answer to the list back](keeping-a-lists-answer-back.patch), and send it as its last frame, which confirms all before it. Only the first reconnect then needs a long replay.
+In 400 s those listeners got 1.4 times their events, against 1.5 to 1.6 without it. But any client that awaits that answer would hang, so we left it out.
+
+**The cost.** Those listeners used to stay connected and up to date. Now they get each event twice, and were up to 16,400 changes, or over a minute, behind. A replay after a break may be sixteen times as long. The store may hold another twelfth of a server's heap.
 
 ## What is left
 
-A listener whose events have no room is still made to reconnect. If its socket is a whole round behind then, they are shed, and it expires at its next reconnect. [No frame of its own can help](what-no-server-can-tell-of-events.md). A crash in mid-replay begins that again.
+A listener whose events have no room is still made to reconnect. If its socket is a whole round behind then, they are shed, and it expires at its next reconnect. [No frame of its own can help](what-no-server-can-tell-of-events.md). Several fast listeners on slow links may still fill a small store with their replays. A crash in mid-replay begins that again.
 
 **The tests.** `EventRetentionTest.norDoesItExpireAtAReconnect`, `LongReplayTest`, and `ShortConnectionsTest.andManyForAsLongAsThereIsRoom`. Three of `EventBudgetTest`, from `oneThatKeepsUpKeepsItsConnection` on, are expected to fail.

@@ -18,6 +18,8 @@ An event that an ACL hides still waits, since a login may be behind the request.
 
 **Another find of the simulator.** A Go session with no mark, as when its first connection ends too soon, was not answered out of turn, and so got spent watches' events. A persistent watch now shows that a client is not Node.js.
 
+**And one of its checker.** A presumed watch fired, a read of its missing node dropped the subscription, and the late list got the event again. That subscription now stays until a list has named it, or a round finds it unused (`LateListRepeatTest`).
+
 **The cost.** One more commit at the start of each Node.js session. The repeat shows on the wire, and the checker allows it for this client alone, once it has asked ahead of its list.
 
 **The tests.** `UnprovenListEndTest.nodeIsAnsweredAtOnceBehindAnEventThatIsInDoubt` and the two after it; `StalledListTest.evenIfItsPingsAreLate`.
