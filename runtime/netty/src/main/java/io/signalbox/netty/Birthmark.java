@@ -1,46 +1,57 @@
 package io.signalbox.netty;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.signalbox.runtime.Mark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.file.attribute.FileTime;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A {@link Mark} that can also tell a data directory from a copy of it. The directory has an empty
- * file that is named for the time of its own birth, which no tool that copies files can keep.
+ * A {@link Mark} that can also tell a data directory from a copy of it. The directory has a file
+ * that holds the time of its own birth, which no tool that copies files can keep.
  */
 public final class Birthmark implements Mark {
   private static final Logger LOG = LoggerFactory.getLogger(Birthmark.class);
-  static final String PREFIX = "born-";
+  static final String PREFIX = "born";
 
   private final Mark mark;
-
-  /** The files that were born at another time than they say. */
-  private final List<Path> copies = new ArrayList<>();
+  private final Path file;
+  private volatile boolean isCopy;
 
   public Birthmark(Mark mark, Path directory) {
     this.mark = mark;
-    try (var files = Files.newDirectoryStream(directory, PREFIX + "[0-9]*")) {
-      for (Path file : files) {
-        if (file.equals(namedForItsBirth(file))) {
-          // Each start has its own, which shows a copy that is written over the directory.
-          Files.delete(file);
-        } else {
-          copies.add(file);
-        }
-      }
-      Path newborn = directory.resolve(PREFIX);
-      Files.deleteIfExists(newborn);
-      Files.createFile(newborn, FileDisk.OWNER_ONLY);
-      Files.move(newborn, namedForItsBirth(newborn), StandardCopyOption.ATOMIC_MOVE);
+    this.file = directory.resolve(PREFIX);
+    try {
+      // It is never synced, so a loss of power may leave it empty.
+      String said = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
+      isCopy = said.matches("[0-9]+\n") && !said.equals(birthOf(file).toMillis() + "\n");
     } catch (IOException failure) {
       LOG.warn("A copy of {} may pass for the original: {}", directory, failure.toString());
+    }
+    renew();
+  }
+
+  /** Any thread may call it. A tool that puts a copy back leaves an unchanged file as it is. */
+  public void renew() {
+    if (isCopy) {
+      return;
+    }
+    Path newborn = file.resolveSibling(PREFIX + ".new");
+    try {
+      Files.deleteIfExists(newborn);
+      FileTime birth = birthOf(Files.createFile(newborn, FileDisk.OWNER_ONLY));
+      Files.writeString(newborn, birth.toMillis() + "\n");
+      // This stands in for the birth, where a file system keeps none.
+      Files.setLastModifiedTime(newborn, birth);
+      Files.move(newborn, file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException failure) {
+      LOG.debug("Cannot renew {}: {}", file, failure.toString());
     }
   }
 
@@ -56,22 +67,22 @@ public final class Birthmark implements Mark {
 
   @Override
   public boolean isDiskACopy() {
-    return !copies.isEmpty();
+    return isCopy;
   }
 
   @Override
   public void adoptDisk() {
-    while (!copies.isEmpty()) {
+    if (isCopy) {
       try {
-        Files.deleteIfExists(copies.removeLast());
+        Files.deleteIfExists(file);
       } catch (IOException failure) {
         LOG.warn("This disk may be taken for a copy again: {}", failure.toString());
       }
+      isCopy = false;
     }
   }
 
-  private static Path namedForItsBirth(Path file) throws IOException {
-    return file.resolveSibling(
-        PREFIX + Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis());
+  private static FileTime birthOf(Path file) throws IOException {
+    return Files.readAttributes(file, BasicFileAttributes.class).creationTime();
   }
 }

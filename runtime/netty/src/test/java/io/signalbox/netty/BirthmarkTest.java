@@ -27,7 +27,7 @@ class BirthmarkTest {
 
   @Test
   void aCopyIsOneUntilItIsAdopted() throws IOException {
-    Files.createFile(root.resolve(Birthmark.PREFIX + 1000));
+    Files.writeString(root.resolve(Birthmark.PREFIX), "1000\n");
     assertThat(open(root).isDiskACopy()).isTrue();
     Mark next = open(root);
     assertThat(next.isDiskACopy()).isTrue();
@@ -37,7 +37,21 @@ class BirthmarkTest {
     assertThat(open(root).isDiskACopy()).isFalse();
   }
 
-  private static Mark open(Path directory) {
+  @Test
+  void soIsOneOfTheSameRunThatIsWrittenOverTheOriginal() throws IOException {
+    Birthmark running = open(root);
+    Path file = root.resolve(Birthmark.PREFIX);
+    String copy = Files.readString(file);
+    for (int i = 0; i < 1_000_000 && Files.readString(file).equals(copy); i++) {
+      running.renew();
+    }
+
+    Files.writeString(file, copy);
+
+    assertThat(open(root).isDiskACopy()).isTrue();
+  }
+
+  private static Birthmark open(Path directory) {
     return new Birthmark(Mark.inHeap(), directory);
   }
 }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that knows its session to be over never finds that session's ephemerals. */
 class ToldExpiredTest extends WithOperator {
@@ -157,6 +158,18 @@ class ToldExpiredTest extends WithOperator {
   @Test
   void evenIfItsClientHasGivenTheSessionUpMeanwhile() {
     owner.must(create(AbandonedPlacesTest.PLACE, EPHEMERAL | SEQUENTIAL));
+    assertThatANewSessionFindsNoneAfterALoad();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only Curator's names hold a listing back",
+      withExceptions = AssertionError.class)
+  void whateverTheirNames() {
+    assertThatANewSessionFindsNoneAfterALoad();
+  }
+
+  private void assertThatANewSessionFindsNoneAfterALoad() {
     Copy copy = new Copy(rig).finish();
     Rig restored = new Rig(2, 1);
     assertThat(copy.load(restored)).isCompleted();

@@ -153,6 +153,22 @@ class ExportTest {
   }
 
   @Test
+  void oneThatFailsAtItsLastStepTakesItsStopBack() throws Exception {
+    Path data = Files.createDirectory(directory.resolve("linked"));
+    Files.createSymbolicLink(
+        data.resolve("version-2"), Files.createDirectory(directory.resolve("volume")));
+    try (var cluster = LocalCluster.up(directory.resolve("signalbox"), 1, 1)) {
+      cluster.stop("server-1");
+
+      assertThat(Launcher.run("export", "--dir", cluster.directory(), data).output())
+          .contains("cannot write");
+
+      assertThat(Launcher.run("reopen", "--dir", cluster.directory()).orThrow())
+          .contains("was not stopped");
+    }
+  }
+
+  @Test
   void zooKeeperCountsAQuotaAfreshAndIsWarnedOfDataBeyondItsUsualLimit() throws Exception {
     Path large = directory.resolve("large");
     try (var cluster =
