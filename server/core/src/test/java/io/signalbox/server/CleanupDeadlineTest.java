@@ -231,6 +231,28 @@ class CleanupDeadlineTest {
     assertThat(children("/locks")).isZero();
   }
 
+  /** Each lost race costs three syncs, and there is time for one. */
+  @ParameterizedTest
+  @CsvSource({"350", "500"})
+  void soDoesOneLockOnTheSlowestDisks(int syncMillis) {
+    List<Client> owner = owners("/locks", 1, 1);
+    Client setter = rig.connect(0);
+    setter.must(Client.addWatch("/locks", false));
+    rig.store.setSyncTime(ofMillis(syncMillis));
+    rig.store.letFreshVersionsAwaitSyncs();
+    List<Client> setters = connect(4);
+    die(owner);
+
+    for (int round = 0; round < 300 && children("/locks") > 0; round++) {
+      for (Client each : setters) {
+        each.send(Client.setAcl("/locks"));
+        rig.runFor(ofMillis(20));
+      }
+    }
+
+    assertThat(rig.now().minus(owner.getFirst().lastSent)).isBetween(TIMEOUT, PROMISED);
+  }
+
   @Test
   void andBesideNewAclsOfItsOwnNodesInEveryStep() {
     assertThatTheyGoBesideNewAcls(1, 350, PROMISED);

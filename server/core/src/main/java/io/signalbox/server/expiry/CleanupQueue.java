@@ -286,9 +286,14 @@ final class CleanupQueue {
         overdue.remove().start(this);
       }
       // Reading a rack's nodes takes seconds, which a slow store's commits do not leave.
+      // Nor do they leave time to lose two races to setACLs, which an early hold prevents.
       // One with no timeout has ended, and another server is at work on it.
+      int early =
+          commitTime.nanos() > SessionTermination.NO_TIME_TO_RETRY.toNanos()
+              ? Math.max(round, CROWD)
+              : round;
       while (this == owners
-          && underWay < Math.min(round, room)
+          && underWay < Math.min(early, room)
           && nearlyDue.peek() instanceof Entry first
           && first.heartbeat.timeoutMillis() > 0) {
         nearlyDue.poll(Long.MAX_VALUE);

@@ -68,7 +68,7 @@ public final class SessionTermination implements UnitOfWork {
    * With slower commits a small expiry can lose one race at most. It ignores watches from the
    * start, and holds its ACLs before it is due.
    */
-  static final Duration NO_TIME_TO_RETRY = Duration.ofSeconds(1);
+  static final Duration NO_TIME_TO_RETRY = Duration.ofMillis(450);
 
   /** That logs more, so it is only for the first hundred or so of a crowd. */
   private static final int MAX_WARY_RANK = 300;
@@ -280,6 +280,9 @@ public final class SessionTermination implements UnitOfWork {
     boolean takesNoRisk = isWary && isCheapToLog(txn.view().get(firstEphemerals()));
     if (hasConflicted || takesNoRisk) {
       txn.logForAllWatches();
+    }
+    if (takesNoRisk) {
+      aclRaces.holdInAdvance();
     }
 
     txn.raceAcls(aclRaces);

@@ -18,6 +18,7 @@ public final class AclRaces {
   private final Map<String, Integer> aversions = new HashMap<>();
   private long lostAtVersion = Holds.NEVER;
   private boolean isUrgent;
+  private boolean holdsInAdvance;
 
   public AclRaces() {
     this.firstStep = this;
@@ -44,8 +45,17 @@ public final class AclRaces {
     isUrgent = true;
   }
 
+  /** The same, but it may still give way to a request that sets no ACL. */
+  public void holdInAdvance() {
+    holdsInAdvance = true;
+  }
+
+  public boolean holdsInAdvance() {
+    return holdsInAdvance;
+  }
+
   public boolean needsHolds() {
-    return due() != Holds.NEVER;
+    return holdsInAdvance || due() != Holds.NEVER;
   }
 
   /** That of its holds. */

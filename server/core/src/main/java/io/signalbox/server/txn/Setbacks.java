@@ -115,7 +115,10 @@ final class Setbacks {
       // A multi may lose at another node each time, so a loss at one counts for all.
       if (txn.dependsOnChildrenOf().anyMatch(path -> pzxid(txn, path) > abortedVersion)) {
         due = Math.min(due, group.version());
-        hold(Side.REQUEST, txn.dependsOnChildrenOf().filter(path -> pzxid(txn, path) > 0).toList());
+        hold(
+            Side.REQUEST,
+            txn.dependsOnChildrenOf().filter(path -> pzxid(txn, path) > 0).toList(),
+            due);
       }
       abortedVersion = Long.MAX_VALUE;
       return true;
@@ -139,7 +142,7 @@ final class Setbacks {
       if (hold == null && !txn.changedNodes().isEmpty()) {
         group.works().forEach(UnitOfWork::putOff);
       }
-      hold(Side.CLEANUP, txn.changedNodes());
+      hold(Side.CLEANUP, txn.changedNodes(), races.holdsInAdvance() ? Holds.AT_ONCE : due);
     }
     return true;
   }
@@ -152,9 +155,9 @@ final class Setbacks {
     return txn.stored(path).children().pzxid();
   }
 
-  private void hold(Side side, List<String> paths) {
+  private void hold(Side side, List<String> paths, long dueFrom) {
     if (!paths.isEmpty() && (hold == null || !hold.covers(paths))) {
-      hold = new Hold(runner, side, paths, due, hold);
+      hold = new Hold(runner, side, paths, dueFrom, hold);
     }
   }
 
