@@ -135,12 +135,19 @@ class AbandonedHandshakeTest {
   @Test
   void aNewClientWithTlsThatWritesBehindAPromptHandshakeNeedsNoPing() {
     rig.network.useTls("server-2");
+    aNewClientThatWritesBehindAPromptHandshakeNeedsNoPing();
+  }
+
+  @Test
+  @ExpectedToFail(value = "It looks just like a connection that was held up", withExceptions = AssertionError.class)
+  void aNewClientThatWritesBehindAPromptHandshakeNeedsNoPing() {
     Client eager = new Client(rig, (int) TIMEOUT.toMillis());
     eager.beginToConnect(2);
 
-    eager.must(set("/route", "eager"));
+    Duration sent = rig.now();
+ eager.must(set("/route", "eager"));
 
-    assertThat(rig.now().minus(eager.lastSent)).isLessThan(ofMillis(200));
+    assertThat(rig.now().minus(sent)).isLessThan(ofMillis(200));
   }
 
   /** A proxy passes the handshake on and takes the answer, but holds the write and the close. */

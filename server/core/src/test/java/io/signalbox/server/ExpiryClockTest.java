@@ -119,6 +119,41 @@ class ExpiryClockTest {
     assertThat(rig.count("sessions.expired")).as("expiries").isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, 100", "400, 50", "450, 200"})
+  void theLivingOutlastAStoreThatFlaps(int outMillis, int inMillis) {
+    Rig rig = new Rig(3);
+    List<Client> living = IntStream.range(0, 30).mapToObj(_ -> new Client(rig, 4000)).toList();
+    living.forEach(client -> client.connect(0));
+    rig.server(0).kill();
+
+    for (int flap = 0; flap < 100; flap++) {
+      rig.store.setOutage(true);
+      living.stream().filter(it -> !it.isConnected()).forEach(it -> it.beginToConnect(1));
+      rig.runFor(ofMillis(outMillis));
+      rig.store.setOutage(false);
+      rig.runFor(ofMillis(inMillis));
+    }
+
+    assertThat(rig.count("sessions.expired")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "They look like a slow disk's syncs", withExceptions = AssertionError.class)
+  void veryShortOutagesTakeNothingFromATimeoutEither() {
+    Rig rig = new Rig(3);
+    rig.connect(0).cut();
+
+    for (int flap = 0; flap < 40; flap++) {
+      rig.store.setOutage(true);
+      rig.runFor(ofMillis(200));
+      rig.store.setOutage(false);
+      rig.runFor(ofMillis(200));
+    }
+
+    assertThat(rig.count("sessions.expired")).isZero();
+  }
+
   /** Such a store still answers clients that try again. */
   @Test
   void aLockGoesInTimeThoughMostCommitsFail() {
@@ -383,6 +418,22 @@ class ExpiryClockTest {
       rig.runFor(ofSeconds(15));
 
       assertThat(rig.keys(key -> key.startsWith("n/lock")).size()).as("seed %d", seed).isZero();
+    }
+  }
+
+  @Test
+  void evenIfItTurnsSlowJustAsTheyFallDue() {
+    for (int millis = 10_500; millis <= 11_900; millis += 200) {
+      Rig rig = new Rig(millis, 3);
+ List<Client> owners = IntStream.range(0, 16).mapToObj(_ -> rig.connect(1)).toList();
+      owners.forEach(it -> it.must(Client.times(600, i -> create("/lock" + it.session + "-" + i, EPHEMERAL))));
+      owners.forEach(Client::cut);
+      rig.runFor(ofMillis(millis));
+
+      rig.server(0).handles().forEach(handle -> handle.setExtraDelay(ofMillis(400)));
+      rig.runFor(ofMillis(15_000 - millis));
+
+      assertThat(rig.keys(key -> key.startsWith("n/lock")).size()).isZero();
     }
   }
 

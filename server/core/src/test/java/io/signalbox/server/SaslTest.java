@@ -1,5 +1,6 @@
 package io.signalbox.server;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -208,6 +209,19 @@ class SaslTest {
 
     rig.server(0).process().resume();
     rig.runFor(Duration.ofMillis(timeoutMillis - 3000));
+
+    assertThat(kazoo.isConnected()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "A dead process's kernel closes its sockets", withExceptions = AssertionError.class)
+  void norWhenItCrashes() {
+    Client kazoo = new Client(rig, 10_000);
+    kazoo.connect(0);
+    rig.server(0).kill();
+    kazoo.send(new Op(OpCode.SASL, new GetSASLRequest(new byte[0])));
+
+    rig.runFor(Duration.ofSeconds(3));
 
     assertThat(kazoo.isConnected()).isTrue();
   }

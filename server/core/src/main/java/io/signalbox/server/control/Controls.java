@@ -6,7 +6,6 @@ import io.signalbox.server.audit.AuditEvent;
 import io.signalbox.server.inspect.Ids;
 import io.signalbox.server.schema.BackupChangeLog;
 import io.signalbox.server.schema.ChangeStream;
-import io.signalbox.server.schema.EvictionNotices;
 import io.signalbox.server.schema.Failover;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.RuleTable;
@@ -139,8 +138,6 @@ public record Controls(
     Eviction.write(session, Eviction.unknownPassword(random), view, into);
     if (now) {
       tables.sessions().write(session, state.ended(), into);
-    } else {
-      EvictionNotices.add(session, into);
     }
     String detail =
         holder.map(it -> it + ", ").orElse("")

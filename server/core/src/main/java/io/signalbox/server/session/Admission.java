@@ -32,7 +32,7 @@ public final class Admission {
   private static final Duration PROMPT = Duration.ofMillis(250);
 
   /** How often a handshake for a session that has been given up looks whether it has expired. */
-  private static final Duration EXPIRY_POLL = Duration.ofMillis(250);
+  private static final Duration EXPIRY_POLL = Duration.ofMillis(500);
 
   /** While every commit takes longer than this, a fresh version is dear too. */
   private static final Duration SLOW_COMMIT = Duration.ofMillis(100);
@@ -308,7 +308,7 @@ public final class Admission {
             if (!early.wasSent()) {
               connection.profile().audit().admitted(id, isNew);
             }
-            session.awaitEndsOf(grant.warnedBefore());
+            
             connection.admit(session, handshake.accept(timeoutMillis, id, grant.password()));
             if (!isNew) {
               ImportedPassword.withdrawSoon(

@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This server's last ticks, which tie the times of one loop to the store's versions. */
 final class RecentTicks {
-  /** Three times the longest timeout that is granted by default. */
-  private static final Duration MEMORY = Duration.ofMinutes(2);
+  private static final Duration MEMORY = Duration.ofSeconds(30);
 
   /** Longer than any timeout, and too short for a sum to overflow. */
   static final Duration UNKNOWN_AGE = Duration.ofDays(365);

@@ -63,7 +63,6 @@ final class Session extends StepQueue {
   private long attachedVersion;
   private boolean isEnding;
   private boolean isProving;
-  private boolean awaitsWarned;
   private boolean awaitsEmbargo;
   private final Router router;
 
@@ -123,21 +122,6 @@ final class Session extends StepQueue {
   void start(long version) {
     attachedVersion = version;
     watcher.start(version, connection.liveness()::enrolled);
-  }
-
-  /** See {@link LastWarning}. */
-  void awaitEndsOf(List<Long> warned) {
-    awaitsWarned = !warned.isEmpty();
-    if (awaitsWarned) {
-      LastWarning.awaitEnds(
-          context,
-          connection,
-          warned,
-          () -> {
-            awaitsWarned = false;
-            connection.flush();
-          });
-    }
   }
 
   long id() {
@@ -244,8 +228,7 @@ final class Session extends StepQueue {
     if (context.tail().hasEmbargo() == (embargo == null)) {
       embargo = embargo == null ? new Embargo(context, connection, isNew, attachedVersion) : null;
     }
-    return awaitsWarned
-        || (newcomer != null && newcomer.isWaiting())
+    return (newcomer != null && newcomer.isWaiting())
         || (embargo != null && embargo.holds(request))
         || (awaitsSignOfLife() && Ownership.createsEphemeral(request));
   }

@@ -6,7 +6,7 @@ import io.signalbox.contract.Store;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.config.MigrationSettings;
-import io.signalbox.server.schema.EvictionNotices;
+
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.HeartbeatDate;
@@ -73,8 +73,7 @@ final class SessionAttach implements UnitOfWork {
       long previousEpoch,
       long firstEpoch,
       FirstBeat heartbeat,
-      boolean isSuspect,
-      List<Long> warnedBefore) {}
+      boolean isSuspect) {}
 
   /**
    * An attach is a heartbeat.
@@ -176,7 +175,7 @@ final class SessionAttach implements UnitOfWork {
     wants.view().want(wants.tables().sessions().entry(claim.session));
     wants.view().want(wants.tables().expiry().heartbeat(claim.session));
     wants.view().want(wants.tables().importLock().state());
-    wants.view().want(EvictionNotices.all());
+    
   }
 
   @Override
@@ -208,7 +207,7 @@ final class SessionAttach implements UnitOfWork {
         !resumes
             && !claim.isNew
             && isTooSoonToRefuse(state, txn.view())
-            && (locked || !LastWarning.give(context, pauseDetector, claim.session, state, txn));
+            ;
     grant = null;
     // A client that has hung up may be on another server by now, and must not be taken from it.
     boolean granted =
@@ -238,8 +237,7 @@ final class SessionAttach implements UnitOfWork {
               state.epoch(),
               claim.isNew ? epoch : firstEpoch,
               first,
-              isSuspect,
-              LastWarning.givenBefore(firstEpoch, txn.view()));
+              isSuspect);
       pauseDetector.guard(txn.builder());
       tables.importLock().dependOn(txn.builder());
       tables.sessions().dependOnEntry(claim.session, txn.builder());
