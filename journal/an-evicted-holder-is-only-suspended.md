@@ -14,3 +14,11 @@ A stock client becomes `LOST` and opens a new session in one step. From then on 
 | Delete the nodes and say "expired" together. | The two race, and the holder loses its timeout in which to stop. |
 
 **The choice.** It stays. `SUSPENDED` is when any holder must stop, and is all that one gets which is cut off. The other order gave a lock two holders that both followed the rules.
+
+## An attempt, which we undid
+
+A handshake in the last 2.5 s before the session was due was told "expired", once a notice had been committed. The calls of every session that began after it waited until the old nodes were gone. In nine runs with timeouts of 4 to 40 s, Curator and kazoo were `LOST` 1.9 to 2.6 s before their lock passed on, and saw no old node.
+
+A model that tried to break it got two holders in two ways: a planned move left the notice behind, and a second eviction reset it. And after an outage the client was told so early that all new sessions waited for 27 s. The notice would have to travel with the session through every copy, and be timed by the store clock. So a design may exist. [This is the code.](an-evicted-holder-is-only-suspended.patch)
+
+`ToldExpiredTest.anEvictedHolderIsToldBeforeItsLockPassesOn` is expected to fail.
