@@ -139,13 +139,15 @@ class AbandonedHandshakeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "It looks just like a connection that was held up", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "It looks just like a connection that was held up",
+      withExceptions = AssertionError.class)
   void aNewClientThatWritesBehindAPromptHandshakeNeedsNoPing() {
     Client eager = new Client(rig, (int) TIMEOUT.toMillis());
     eager.beginToConnect(2);
 
     Duration sent = rig.now();
- eager.must(set("/route", "eager"));
+    eager.must(set("/route", "eager"));
 
     assertThat(rig.now().minus(sent)).isLessThan(ofMillis(200));
   }

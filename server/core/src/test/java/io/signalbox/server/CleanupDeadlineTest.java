@@ -234,7 +234,7 @@ class CleanupDeadlineTest {
   /** Each lost race costs three syncs, and there is time for one. */
   @ParameterizedTest
   @CsvSource({"350", "400"})
- void soDoesOneLockWhileFreshVersionsAreSlowToo(int syncMillis) {
+  void soDoesOneLockWhileFreshVersionsAreSlowToo(int syncMillis) {
     List<Client> owner = owners("/locks", 1, 1);
     Client setter = rig.connect(0);
     setter.must(Client.addWatch("/locks", false));

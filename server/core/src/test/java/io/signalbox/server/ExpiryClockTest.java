@@ -139,7 +139,9 @@ class ExpiryClockTest {
   }
 
   @Test
-  @ExpectedToFail(value = "They look like a slow disk's syncs", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "They look like a slow disk's syncs",
+      withExceptions = AssertionError.class)
   void veryShortOutagesTakeNothingFromATimeoutEither() {
     Rig rig = new Rig(3);
     rig.connect(0).cut();
@@ -425,8 +427,9 @@ class ExpiryClockTest {
   void evenIfItTurnsSlowJustAsTheyFallDue() {
     for (int millis = 10_500; millis <= 11_900; millis += 200) {
       Rig rig = new Rig(millis, 3);
- List<Client> owners = IntStream.range(0, 16).mapToObj(_ -> rig.connect(1)).toList();
-      owners.forEach(it -> it.must(Client.times(600, i -> create("/lock" + it.session + "-" + i, EPHEMERAL))));
+      List<Client> owners = IntStream.range(0, 16).mapToObj(_ -> rig.connect(1)).toList();
+      owners.forEach(
+          it -> it.must(Client.times(600, i -> create("/lock" + it.session + "-" + i, EPHEMERAL))));
       owners.forEach(Client::cut);
       rig.runFor(ofMillis(millis));
 

@@ -1,6 +1,5 @@
 package io.signalbox.server;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What no stock client would try. */
 class SaslTest {
@@ -214,7 +214,9 @@ class SaslTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A dead process's kernel closes its sockets", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "A dead process's kernel closes its sockets",
+      withExceptions = AssertionError.class)
   void norWhenItCrashes() {
     Client kazoo = new Client(rig, 10_000);
     kazoo.connect(0);

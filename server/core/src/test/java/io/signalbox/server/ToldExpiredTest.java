@@ -1,6 +1,5 @@
 package io.signalbox.server;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.SEQUENTIAL;
@@ -48,12 +47,14 @@ class ToldExpiredTest extends WithOperator {
 
   /** It pauses between its handshakes as Java does at worst, and then opens a new session. */
   @Test
-  @ExpectedToFail(value = "Its new session would find its old nodes", withExceptions = AssertionError.class)
- void anEvictedHolderIsToldBeforeItsLockPassesOn() {
+  @ExpectedToFail(
+      value = "Its new session would find its old nodes",
+      withExceptions = AssertionError.class)
+  void anEvictedHolderIsToldBeforeItsLockPassesOn() {
     for (int phase = 0; phase < 4000; phase += 400) {
       String lock = "/lock" + phase;
       Client holder = rig.connect(0);
- holder.must(create(lock, EPHEMERAL));
+      holder.must(create(lock, EPHEMERAL));
       controls.expire(holder.session, false);
       rig.await(() -> !holder.isConnected());
       Duration patience = ofMillis(phase + 300);
@@ -73,7 +74,6 @@ class ToldExpiredTest extends WithOperator {
       }
       assertThat(anew.call(exists(lock, false)).error()).isEqualTo(ErrorCode.NO_NODE);
     }
-    
   }
 
   @ParameterizedTest

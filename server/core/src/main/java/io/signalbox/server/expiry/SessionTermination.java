@@ -8,8 +8,6 @@ import io.signalbox.runtime.Invariant;
 import io.signalbox.server.audit.AuditEvent;
 import io.signalbox.server.audit.Doubts;
 import io.signalbox.server.flow.Lane;
-
-import io.signalbox.server.schema.Passwords;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.RangeRead;
 import io.signalbox.server.schema.ReadView;
@@ -293,7 +291,7 @@ public final class SessionTermination implements UnitOfWork {
     }
     boolean ownsNothing = removeEphemerals(txn);
     progress = ownsNothing ? Progress.FINISHED : Progress.UNFINISHED;
-    
+
     if (!ownsNothing && !mayGiveWay()) {
       // More steps follow, and there is no time to lose two races first.
       aclRaces.takeNoRisk();

@@ -308,7 +308,7 @@ public final class Admission {
             if (!early.wasSent()) {
               connection.profile().audit().admitted(id, isNew);
             }
-            
+
             connection.admit(session, handshake.accept(timeoutMillis, id, grant.password()));
             if (!isNew) {
               ImportedPassword.withdrawSoon(

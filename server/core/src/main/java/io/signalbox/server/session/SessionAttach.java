@@ -6,7 +6,6 @@ import io.signalbox.contract.Store;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.config.MigrationSettings;
-
 import io.signalbox.server.schema.ExpiryIndex;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.HeartbeatDate;
@@ -175,7 +174,6 @@ final class SessionAttach implements UnitOfWork {
     wants.view().want(wants.tables().sessions().entry(claim.session));
     wants.view().want(wants.tables().expiry().heartbeat(claim.session));
     wants.view().want(wants.tables().importLock().state());
-    
   }
 
   @Override
@@ -203,11 +201,7 @@ final class SessionAttach implements UnitOfWork {
             && ImportedPassword.isSecretOf(claim.session, state);
     boolean mayBeEarly = isFresh && !getsNewSecret && resumes && isSettled(state, heartbeat);
     assuredNanos = () -> mayBeEarly ? assuredNanos(state, heartbeat.getFirst()) : 0;
-    isGivenUp =
-        !resumes
-            && !claim.isNew
-            && isTooSoonToRefuse(state, txn.view())
-            ;
+    isGivenUp = !resumes && !claim.isNew && isTooSoonToRefuse(state, txn.view());
     grant = null;
     // A client that has hung up may be on another server by now, and must not be taken from it.
     boolean granted =
