@@ -135,7 +135,7 @@ class AbandonedHandshakeTest {
   @Test
   void aNewClientWithTlsThatWritesBehindAPromptHandshakeNeedsNoPing() {
     rig.network.useTls("server-2");
-    aNewClientThatWritesBehindAPromptHandshakeNeedsNoPing();
+    assertThatAnEagerWriteNeedsNoPing();
   }
 
   @Test
@@ -143,6 +143,10 @@ class AbandonedHandshakeTest {
       value = "It looks just like a connection that was held up",
       withExceptions = AssertionError.class)
   void aNewClientThatWritesBehindAPromptHandshakeNeedsNoPing() {
+    assertThatAnEagerWriteNeedsNoPing();
+  }
+
+  private void assertThatAnEagerWriteNeedsNoPing() {
     Client eager = new Client(rig, (int) TIMEOUT.toMillis());
     eager.beginToConnect(2);
 

@@ -148,12 +148,12 @@ final class CuttableNetwork implements Network {
     @Override
     public Address peer() {
       return link().peer();
-}
+    }
 
-@Override
- public boolean hasConnected() {
- return link().hasConnected() && !cut.get().stopsOutgoing() && !cut.get().stopsIncoming();
-}
+    @Override
+    public boolean hasConnected() {
+      return link().hasConnected() && !cut.get().stopsOutgoing() && !cut.get().stopsIncoming();
+    }
 
     @Override
     public void onFrame(ByteBuffer frame) {
