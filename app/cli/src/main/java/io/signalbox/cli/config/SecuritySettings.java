@@ -158,9 +158,10 @@ public final class SecuritySettings {
       new Setting<>(
           "console.access",
           Values.oneOf("local-or-login", "login", "off"),
-          "local-or-login",
+          "login",
           "Who may use a server's web console: local-or-login lets in its own machine without a"
-              + " password unless clients need certificates, login asks everyone for one, and off serves no console.");
+              + " password unless clients need certificates, login asks everyone for one, and off serves no console."
+              + " For dev and local the default is local-or-login.");
 
   /**
    * Lets people log in to the console without the super user's rights or a JAAS file. It is off

@@ -101,6 +101,9 @@ public record StoreSummary(
           "That is as far as can be told from here: no node that answered hears %s."
               .formatted(named(silent)));
     }
+    if (!alive.isEmpty() || health == Health.UNKNOWN) {
+      status.lostPartitions().ifPresent(notes::remove);
+    }
     boolean isWhole =
         (health == Health.REDUNDANT || (health == Health.FRAGILE && canSpareNoNode(status)))
             && status.allHaveCaughtUp()

@@ -8,6 +8,7 @@ import io.signalbox.cli.common.PrivateFiles;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.IdleSettings;
 import io.signalbox.cli.config.MonitoringSettings;
+import io.signalbox.cli.config.SecuritySettings;
 import io.signalbox.cli.config.Setting;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.local.Plan.Kind;
@@ -256,7 +257,10 @@ final class Cluster {
   private void write(Configuration configuration) throws IOException {
     PrivateFiles.write(
         directory.resolve(Configuration.LOCAL_FILE),
-        configuration.withList(Settings.STORE_NODES, plan.addresses(Kind.STORE)).render());
+        configuration
+            .withDefault(SecuritySettings.CONSOLE_ACCESS, "local-or-login")
+            .withList(Settings.STORE_NODES, plan.addresses(Kind.STORE))
+            .render());
     plan.write(directory.resolve(PLAN_FILE));
   }
 

@@ -5,6 +5,7 @@ import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
 import io.signalbox.cli.config.IdleSettings;
 import io.signalbox.cli.config.MonitoringSettings;
+import io.signalbox.cli.config.SecuritySettings;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.local.Supervision;
 import io.signalbox.runtime.Address;
@@ -72,6 +73,7 @@ public final class DevCommand implements Runnable {
             .with(Settings.SERVER_PORT, port)
             .with(Settings.STORE_DIR, directory)
             .withDefault(Settings.SERVER_PEER_HOST, "127.0.0.1")
+            .withDefault(SecuritySettings.CONSOLE_ACCESS, "local-or-login")
             .withDefault(Settings.SERVER_LOOPS, DEFAULT_LOOPS);
     if (configuration.isGiven(Settings.STORE_NODES)) {
       throw new CommandFailure("dev has a store of its own: use 'server' with store.nodes");

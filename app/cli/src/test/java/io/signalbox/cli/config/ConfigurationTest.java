@@ -21,6 +21,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class ConfigurationTest {
+  /** A proxy on the same machine can look just like a local viewer. */
+  @Test
+  void aServersConsoleAsksEverybodyForALoginByDefault() {
+    assertThat(new Configuration(Map.of()).get(SecuritySettings.CONSOLE_ACCESS)).isEqualTo("login");
+  }
+
   @TempDir Path directory;
 
   @Test
