@@ -469,28 +469,36 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 [One page](the-bugs-of-0.4.md) says how they were found, and where each stands.
 
 **The standby, the archive and undo**
+- [A dead archiver lost history](bug-a-dead-archiver-lost-history.md)
 - [Replacing a node filled the healthy ones](bug-a-move-filled-healthy-nodes.md)
 - [A neighbour on FoundationDB blocked a promotion, and nothing said so beforehand](bug-a-neighbour-blocked-a-promotion-unseen.md)
 - [A planned promotion ended every session, and a forced one left places in queues](bug-a-promotion-ended-every-session.md)
+- [A standby copied a busy primary for ever](bug-a-standby-copied-a-busy-primary-for-ever.md)
 - [Three seconds of a wrong clock ruined an archive](bug-a-wrong-clock-ruined-the-archive.md)
+- [An undo gave lost numbers again](bug-an-undo-gave-lost-numbers-again.md)
 - [An undo left out a job whose name was taken](bug-an-undo-left-out-a-job-whose-name-was-taken.md)
+- [Clocks that were set together spoiled the archive](bug-clocks-that-were-set-together-spoiled-the-archive.md)
 - [A forced promotion went ahead while changes still arrived](bug-forced-promotion-beside-a-live-primary.md)
+- [Listeners stretched a planned promotion](bug-listeners-stretched-a-promotion.md)
 - [A promotion stopped the primary, and then could not finish](bug-promotion-leaves-no-cluster-serving.md)
 - [A promotion gave out names and zxids that had been given before](bug-promotion-sets-names-back.md)
 - [A promotion went wrong next to a force, or to another promotion](bug-promotions-beside-a-force.md)
 - [The standby and the archive did not notice a fork of history](bug-readers-miss-a-fork.md)
 - [Sets filled FoundationDB for good](bug-sets-filled-foundationdb.md)
+- [Slow syncs filled the order log, and all service stopped](bug-slow-syncs-filled-the-order-log.md)
 - [A standby filled up in plain use, or was blocked by a stray key](bug-standby-fills-up-or-is-blocked.md)
 - [A standby that was interrupted skipped acknowledged writes](bug-standby-skips-writes.md)
 - [The archive trusted a clock that it shared with a server](bug-the-archive-trusted-a-shared-clock.md)
 - [An undo confused the nodes of one path, and had containers deleted](bug-undo-confuses-the-nodes-of-a-path.md)
 
 **The store**
+- [A batch for every commit stopped FoundationDB](bug-a-batch-for-every-commit-stopped-foundationdb.md)
 - [One flipped bit and a force gave an empty tree](bug-a-force-served-an-empty-tree.md)
 - [`force-rejoin` left transactions half done](bug-a-force-tore-transactions.md)
 - [On a lone node's old disk, a client kept a session whose lock was gone](bug-a-lone-nodes-old-disk-kept-sessions.md)
 - [A store node did not start on a volume of its own](bug-a-node-did-not-start-on-a-new-volume.md)
 - [A voter with little memory stopped all writes when it led](bug-a-small-voter-stopped-all-writes.md)
+- [A stopped server crashed in FoundationDB's client](bug-a-stopped-server-crashed-in-foundationdbs-client.md)
 - [A stopping leader found nobody good enough to succeed it](bug-a-stopping-leader-found-no-successor.md)
 - [A tail missed markers](bug-a-tail-missed-markers.md)
 - [A client's data passed for a record of the order log](bug-client-data-passed-for-an-order-record.md)
@@ -505,17 +513,22 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [A backup replaced a newer one](bug-a-backup-replaced-a-newer-one.md)
 - [A load left old quotas and bans in force, and dropped a new ban](bug-a-load-left-old-quotas-and-bans.md)
 - [A loaded TTL node went early](bug-a-loaded-ttl-node-went-early.md)
+- [A margin took names past an int](bug-a-margin-took-names-past-an-int.md)
+- [A planned move hid a node that came and went](bug-a-move-hid-a-node-that-came-and-went.md)
 - [A paused import cut over without acknowledged writes](bug-a-paused-import-missed-writes.md)
 - [An export or a planned move took a paused server for stopped](bug-a-paused-server-is-taken-for-stopped.md)
 - [A planned move doubled a limit on sessions](bug-a-planned-move-doubled-a-limit-on-sessions.md)
 - [A prompt restore gave a held lock to another](bug-a-prompt-restore-gave-a-held-lock-away.md)
 - [After a load, a reply passed a list of watches](bug-a-reply-passed-a-list-after-a-load.md)
+- [An export gave a lock two holders](bug-an-export-gave-a-lock-two-holders.md)
 - [An import deleted the TTL nodes of ZooKeeper 3.5.3](bug-an-import-deleted-old-ttl-nodes.md)
+- [An import did not count the nodes](bug-an-import-did-not-count-the-nodes.md)
 - [An import followed a log that ZooKeeper had abandoned](bug-an-import-followed-an-abandoned-log.md)
 - [An imported session could be taken by its id](bug-an-imported-session-could-be-taken-by-its-id.md)
 - [An incomplete import refused a zeroed log](bug-an-incomplete-import-refused-a-zeroed-log.md)
 - [Names repeated, or zxids went back, after a restore](bug-names-repeated-after-a-second-restore.md)
 - [Sessions aged in a paused load](bug-sessions-aged-in-a-paused-load.md)
+- [Status advised a restore when it merely could not ask](bug-status-advised-a-restore-of-a-sound-store.md)
 - [Strangers could wipe the audit log, and read hidden names in the metrics](bug-strangers-wiped-the-audit-log-and-read-hidden-names.md)
 
 **Events**
@@ -523,12 +536,15 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [A drain dropped a list of watches](bug-a-drain-dropped-a-list-of-watches.md)
 - [A drain left a recipe of kazoo deaf](bug-a-drain-left-a-kazoo-recipe-deaf.md)
 - [A drain stopped kazoo in its login](bug-a-drain-stopped-kazoo-in-its-login.md)
+- [A listener of a fast stream expired at its next reconnect](bug-a-fast-listener-expired.md)
 - [An expiry for a gap gave a lock two holders](bug-a-gap-gave-a-lock-two-holders.md)
 - [A guess ended a list of watches](bug-a-guess-ended-a-list-of-watches.md)
 - [A login behind the list of watches missed an event](bug-a-login-behind-the-list-missed-an-event.md)
 - [A long ACL passed for a lost event](bug-a-long-acl-passed-for-a-lost-event.md)
+- [A stranger's receipt went too soon](bug-a-strangers-receipt-went-too-soon.md)
 - [A watch that was set again got a later change's event](bug-a-watch-set-again-got-a-later-event.md)
 - [An event came for a watch that was never set](bug-an-event-came-for-a-watch-that-was-never-set.md)
+- [Eight watchers made a multi too large, and nine did not](bug-eight-watchers-refused-a-multi.md)
 - [Node.js was answered out of turn](bug-node-was-answered-out-of-turn.md)
 - [Sessions were served across a gap in their events](bug-sessions-were-served-across-a-gap.md)
 - [Time passed for a receipt of events](bug-time-passed-for-a-receipt.md)
@@ -537,44 +553,65 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 **Sessions and locks**
 - [A client was told "expired" before its nodes were gone](bug-a-client-was-told-expired-before-its-nodes-were-gone.md)
 - [A close behind a call was dropped](bug-a-close-behind-a-call-was-dropped.md)
+- [A full port expired live clients](bug-a-full-port-expired-live-clients.md)
 - [A lock waited behind heavy leftovers](bug-a-lock-waited-behind-heavy-leftovers.md)
+- [A moving client gets less than its rate](bug-a-moving-client-gets-less-than-its-rate.md)
 - [A paused client kept its lock during a batch](bug-a-paused-client-kept-its-lock-during-a-batch.md)
 - [A server kept clients that it could not keep alive](bug-a-server-kept-clients-that-it-could-not-keep-alive.md)
 - [A session outlived the history that its client had seen](bug-a-session-outlives-lost-history.md)
+- [A waiter took a lock with the node of a session that it had given up](bug-a-waiter-took-a-lock-with-its-old-node.md)
 - [A write of a session that a loss had ended committed afterwards](bug-an-ended-sessions-write-committed-after-a-loss.md)
+- [An outage drove Node.js and Go to a paused server](bug-an-outage-drove-clients-to-a-paused-server.md)
 - [Limits held up releases, and evicted sessions that could stay](bug-limits-held-up-releases-and-evicted-old-sessions.md)
 - [Dead clients' locks stayed while most calls failed](bug-locks-stayed-while-most-calls-failed.md)
+- [New ACLs kept locks on slow disks, and containers went late](bug-new-acls-kept-locks-on-slow-disks.md)
 - [One slow server kept dead clients' locks](bug-one-slow-server-kept-locks.md)
 
 **The tree, its guards and the tools**
 - [A container went without its grace](bug-a-container-went-without-its-grace.md)
 - [A primary that was only cut off served on](bug-a-cut-off-primary-serves-on.md)
+- [A dead shard held up bystanders](bug-a-dead-shard-held-up-bystanders.md)
 - [A knob that no client can see stopped every server](bug-a-hidden-knob-stopped-every-server.md)
+- [A local proxy opened the console to everybody](bug-a-local-proxy-opened-the-console.md)
+- [A count that outlasted its version missed writes](bug-a-long-count-missed-writes.md)
 - [One write with a long quota path stopped a server](bug-a-long-quota-path-stopped-a-server.md)
 - [A new quota did not count the writes just ahead of it](bug-a-new-quota-missed-its-own-transaction.md)
+- [A place in a queue waited for the embargo](bug-a-place-in-a-queue-waited-for-the-embargo.md)
+- [A proxy took the welcome of a client that had given up](bug-a-proxy-took-an-abandoned-welcome.md)
 - [A quota was set on a glimpse of its subtree, which could freeze a loop](bug-a-quota-was-set-on-a-glimpse-of-its-subtree.md)
 - [A client could pass for a node if the two authorities were related](bug-a-related-authority-passed-the-guard.md)
 - [A renewal made a new authority, and locked the clients out](bug-a-renewal-made-a-new-authority.md)
 - [A listener that was sent on never caught up](bug-a-replay-never-caught-up.md)
+- [A store that was set back needed an option](bug-a-set-back-store-needed-an-option.md)
+- [A node that had missed the deletes kept an empty store full](bug-a-stale-node-kept-an-empty-store-full.md)
 - [A walk of the tree threw at a node that was being deleted](bug-a-walk-meets-half-a-node.md)
 - [A write behind an abandoned handshake for a new session landed late](bug-a-write-behind-a-new-handshake-landed-late.md)
+- [A wrong password used up a user's rates](bug-a-wrong-password-used-up-a-rate.md)
 - [An early answer to a resumption promised too little](bug-an-early-answer-promised-too-little.md)
 - [Concurrent writers passed a hard quota, and racing sets were miscounted](bug-concurrent-writers-passed-a-hard-quota.md)
 - [`config` passed two values as one](bug-config-passed-two-values-as-one.md)
 - [Each kind of loss had its own margin of names](bug-each-loss-had-its-own-margin.md)
+- [Idle connections made probes fail](bug-idle-connections-failed-the-probes.md)
 - [Versions of lost history were given out again](bug-lost-versions-came-again.md)
+- [Node.js waited a timeout for its first reply](bug-node-waited-for-its-first-reply.md)
 - [A Node.js lock holder was cut off in the middle of a frame](bug-node-was-cut-off-in-mid-frame.md)
 - [One multi exhausted a server's heap, and any exception stopped it](bug-one-multi-exhausted-the-heap.md)
 - [A server was ready beside a dead shard](bug-ready-beside-a-dead-shard.md)
 - [Resumptions waited behind new sockets, or found no descriptor](bug-resumptions-waited-behind-new-sockets.md)
 - [Telegraf dropped all of mntr](bug-telegraf-dropped-all-of-mntr.md)
+- [The audit log missed expiries](bug-the-audit-log-missed-expiries.md)
 - [The console said what it did not know](bug-the-console-said-what-it-did-not-know.md)
 - [The guides could neither empty a full store nor go back to 0.3](bug-two-ways-out-did-not-work.md)
+- [Work under way exhausted a small heap](bug-work-under-way-exhausted-a-small-heap.md)
 
 **Tests, checkers and attempts to break the fixes**
+- [A hidden deletion shows nothing at a reconnect](a-hidden-deletion-shows-nothing.md)
 - [A second reading of the tests of 0.5](a-second-reading-of-the-tests-of-0.5.md)
+- [A third reading of the tests of 0.5](a-third-reading-of-the-tests-of-0.5.md)
 - [An evicted holder is only suspended before its lock passes on](an-evicted-holder-is-only-suspended.md)
 - [Checkers with fewer excuses](checkers-with-fewer-excuses.md)
 - [Tests that demanded the fault](tests-that-demanded-the-fault.md)
 - [What no import or archive can know](what-no-import-or-archive-can-know.md)
 - [What no server can tell of events](what-no-server-can-tell-of-events.md)
+- [What no server can tell of sessions](what-no-server-can-tell-of-sessions.md)
+- [What the checks still excuse](what-the-checks-still-excuse.md)
