@@ -40,4 +40,6 @@ These were read, and not run.
 |---|---|
 | `ArchiveTest`, `StandbyTest`, `ShortConnectionsTest`, `EventRetentionTest`, `LoadedWatchTest`, `UnprovenListEndTest`, `SharedReceiptTest`, `CleanupDeadlineTest`, `IntakeTest` | As strict, or stricter. What demanded a loss demands the opposite. |
 | The checker, for Node.js | Looser, and accepted. It may get a spent watch's event if it asks ahead of its list. Its library drops that, and it no longer waits for T. |
-| `ToldExpiredTest`, an eviction | Another promise: the holder is told first, and its next session does not find the lock. |
+| `ToldExpiredTest`, a session that was given up | **Looser:** it lost its mark on an easier input. The old input is back, marked. |
+| `AbandonedHandshakeTest`, a write behind a prompt handshake | **Looser:** it came to need TLS. The plain form is back, marked. |
+| `FoundationDbTrapsTest` | **Looser,** since its fix was undone. `VersionstampMappingTest` has its marked test again. |
