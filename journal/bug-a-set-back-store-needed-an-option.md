@@ -11,7 +11,7 @@
 **Fix.** Both leave one outside it.
 
 - FoundationDB keeps each tag's last restore among its system keys, with its ranges and its version (`Restores`). A starting server settles a loss if one covers its prefix, and the tree has not been used since that version. That stores nothing new, so an upgrade takes no old restore for a new one.
-- No copy of a file keeps its time of birth. A node leaves an empty file that is named for its own (`Birthmark`). If that is wrong, and it has no crash mark to go by, a lone node reports a loss.
+- No copy of a file keeps its time of birth. A lone node keeps a file that holds its own (`Birthmark`). It makes that anew each second, since a model showed that `rsync` leaves an unchanged file alone. If that is wrong, and it has no crash mark to go by, a lone node reports a loss.
 
 With `fdbrestore` 7.3.79, names jumped and the old session ended in the same cluster, in a new one, and beside a neighbour, which kept its session. A lone node's names jumped whether the copy replaced its directory or was written over it, and not at the next reboot. Each ran once.
 
@@ -27,5 +27,7 @@ With `fdbrestore` 7.3.79, names jumped and the old session ended in the same clu
 
 A snapshot of a whole disk has every byte of it. Take one run in which the power fails at a state S, and one in which the node serves on, is switched off, and gets S back. It starts with the same disk and clock in both, so a new client's create gets the same name. Either that repeats, or every loss of power skips a margin, of which [40 use up all names](bug-a-margin-took-names-past-an-int.md).
 The same goes for snapshots of FoundationDB's disks. Its record is also lost if another restore takes the same tag before any server has started.
+
+**Still open.** A copy that was made under 0.4 has no such file. And a model put old copies under all of three nodes, which went unnoticed: a node with peers takes what only its mark has for uncommitted. The mark could hold the committed round too. We had no time to try that under faults. `CrashMarkTest` has the case.
 
 **Tests.** `FoundationDbSetBackTest`, `BirthmarkTest`, `LoneOldDiskTest`, and `SetBackStoreTest`, which has the open cases too.

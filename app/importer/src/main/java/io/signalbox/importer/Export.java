@@ -1,5 +1,7 @@
 package io.signalbox.importer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.schema.ItemId;
 import io.signalbox.server.schema.Lifespan;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +43,8 @@ final class Export implements Backup.Sink {
   private final Map<ItemId, Item> items = new HashMap<>();
   private final Set<String> warnings = new LinkedHashSet<>();
 
-  /** The live sessions whose passwords ZooKeeper will refuse, with their timeouts. */
-  private final Map<Long, Integer> lockedOut = new HashMap<>();
+  /** The live sessions whose passwords ZooKeeper will refuse. */
+  private final Set<Long> lockedOut = new HashSet<>();
 
   private boolean mayWrapCounters;
   private boolean mayEndSessions;
@@ -129,7 +132,7 @@ final class Export implements Backup.Sink {
         } else {
           timeoutsMillis.put(session.id(), session.timeoutMillis());
           if (!isAccepted) {
-            lockedOut.put(session.id(), session.timeoutMillis());
+            lockedOut.add(session.id());
           }
         }
       }
@@ -146,6 +149,7 @@ final class Export implements Backup.Sink {
       }
       warnings.add(problem + ". They and their ephemerals are left out");
     }
+    leaveQueuesIfNeeded(timeoutsMillis);
     if (!lockedOut.isEmpty()) {
       warnings.add(
           "%,d of %,d sessions have a password that ZooKeeper will not accept, and will expire there."
@@ -153,6 +157,29 @@ final class Export implements Backup.Sink {
               + " To keep them, restart the servers with session.exportable=true and export again");
     }
     return timeoutsMillis;
+  }
+
+  /**
+   * A client whose password ZooKeeper refuses would take a lock with its old place in a queue. So
+   * would any that gives its session up while an export waits for omitted locks. Their sessions are
+   * left out too, or a patient client would resume one whose lock is gone.
+   */
+  private void leaveQueuesIfNeeded(Map<Long, Integer> timeoutsMillis) {
+    Set<Long> queued = new HashSet<>();
+    for (Item item : items.values()) {
+      if (item instanceof Item.Node node
+          && timeoutsMillis.containsKey(node.owner())
+          && Paths.looksNumbered(node.path())) {
+        queued.add(node.owner());
+      }
+    }
+    if (trustedMillis > 0 || queued.stream().anyMatch(lockedOut::contains)) {
+      for (long session : queued) {
+        trustedMillis = Math.max(trustedMillis, requireNonNull(timeoutsMillis.remove(session)));
+        warnings.add(
+            "all sessions that own sequential ephemerals are left out, and an export waits for their timeouts");
+      }
+    }
   }
 
   private DataTree buildTree(Set<Long> liveSessions, long firstZxid) throws KeeperException {
@@ -189,13 +216,6 @@ final class Export implements Backup.Sink {
     for (Item.Node node : nodes) {
       if (node.owner() != 0 && !liveSessions.contains(node.owner())) {
         tree.deleteNode(node.path(), firstZxid);
-      } else if (lockedOut.get(node.owner()) instanceof Integer millis
-          && Paths.looksNumbered(node.path())) {
-        // Its client is told "expired" at once, and would take a lock with it in its next session.
-        tree.deleteNode(node.path(), firstZxid);
-        trustedMillis = Math.max(trustedMillis, millis);
-        warnings.add(
-            "the sequential ephemerals of those sessions are left out, and an export waits for their timeouts");
       }
     }
     return tree;

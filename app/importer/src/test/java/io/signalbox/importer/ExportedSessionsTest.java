@@ -66,12 +66,15 @@ class ExportedSessionsTest {
   }
 
   @Test
-  void butItsPlacesInQueuesAreNot() throws IOException {
-    export.add(node("/member", ID, Lifespan.UNLIMITED, 0));
+  void unlessItIsInAQueueAndThenNorIsAnyOtherThatIs() throws IOException {
+    export.add(new Item.Session(8, true, 6000, ZooKeeperPasswords.of(8)));
+    export.add(new Item.Session(9, true, 9000, ZooKeeperPasswords.of(9)));
+    export.add(node("/member", 9, Lifespan.UNLIMITED, 0));
+    export.add(node("/lock-0000000004", 8, Lifespan.UNLIMITED, 0));
     export.add(node("/lock-0000000003", ID, Lifespan.UNLIMITED, 0));
 
-    assertThat(exportedTree(2).getEphemerals(ID)).containsExactly("/member");
-    assertThat(export.trustInOmittedLocks()).hasMillis(4000);
+    assertThat(exportedTree(3).getSessions()).containsExactly(9L);
+    assertThat(export.trustInOmittedLocks()).hasMillis(6000);
   }
 
   @Test

@@ -4,16 +4,22 @@ import static io.signalbox.store.SimulatedCluster.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.signalbox.contract.Loss;
+import io.signalbox.contract.Query;
+import io.signalbox.contract.ReadResult;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.fakes.SimulatedMarks;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.OrderMessage;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of three voters is down, and a second restarts on a machine that has stayed up. */
 class CrashMarkTest {
@@ -161,6 +167,47 @@ class CrashMarkTest {
     assertThatCode(this::assertServesSoon)
         .as("no node finds writes lost")
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It looks like a node that was only killed",
+      withExceptions = AssertionError.class)
+  void norIfTheOtherWitnessStaysDown() {
+    SimulatedDisk disk = cluster.disks[CRASHED].copy();
+    SimulatedMarks marks = cluster.marks[CRASHED].copy();
+    writeWithoutTheSurvivor();
+    loseTheOtherWitness();
+    cluster.disks[CRASHED] = disk;
+    cluster.marks[CRASHED] = marks;
+    story.endClient();
+    story.client = cluster.connect();
+
+    assertWaitsForTheThird();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each takes what its mark has beyond its peers' logs for uncommitted",
+      withExceptions = AssertionError.class)
+  void nodesThatAreAllOnOldDisksReportALoss() {
+    var disks = Stream.of(cluster.disks).limit(3).map(SimulatedDisk::copy).toList();
+    story.write(10);
+    story.endClient();
+    for (int node = 0; node < 3; node++) {
+      cluster.process(node).kill();
+    }
+    for (int node = 0; node < 3; node++) {
+      cluster.disks[node] = disks.get(node);
+      cluster.start(node);
+    }
+    story.client = cluster.connect();
+    story.awaitCaughtUp();
+
+    long version = story.tryFreshVersion().orElseThrow();
+    List<Query> scan = List.of(new Query.Scan(Loss.KEYS, 1));
+    ReadResult result = story.call((store, done) -> store.read(version, scan, done));
+    assertThat(((ReadResult.Found) result).pages().getFirst().rows()).isNotEmpty();
   }
 
   /** If it served, a copy of its sealed disk could later be redeemed at that witness. */
