@@ -114,6 +114,23 @@ class ForkedReadersTest {
         .isGreaterThan(given);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theArchiverFirstTakesItsBacklogFromBeforeTheFork(boolean isRestarted) throws IOException {
+    keptZxid = client.call(create("/waiting", PERSISTENT)).zxid();
+    beginBranch();
+    rig.connect(0).must(create("/later", PERSISTENT));
+
+    (isRestarted ? archiving.start() : archiving).awaitBase();
+
+    List<String> paths = new ArrayList<>();
+    archiving.archive().read(When.zxid(0), When.zxid(keptZxid), it -> paths.add(it.path()));
+    assertThat(paths).containsExactly("/kept", "/waiting");
+    assertThat(archiving.archive().gapsAfter(0))
+        .singleElement()
+        .matches(it -> it.from().zxid() == keptZxid);
+  }
+
   @Test
   void afterAPlannedMoveBothEndWithTheOldStoreAndGoOnWithTheNew() throws IOException {
     rig.server(0).kill();

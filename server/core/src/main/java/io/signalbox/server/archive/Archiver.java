@@ -121,8 +121,10 @@ public final class Archiver {
                     + " mount its disk. To give that archive up, run 'signalbox archive --off' first")
                 .formatted(new Moment(cursor.zxid(), cursor.millis())));
       }
-      host.warn(
-          "the changes that the store kept do not follow on from this archive, and are dropped");
+      if (fork.isEmpty() || !archive.canGoOnFrom(state)) {
+        host.warn(
+            "the changes that the store kept do not follow on from this archive, and are dropped");
+      }
     }
     archive.deleteOldFiles(times.agreedMillis());
     beginRun(fork);
@@ -170,15 +172,7 @@ public final class Archiver {
     // The zxids after a stopped store's last change may be given out by another.
     StreamPosition through = look.isStopped() ? stretch.afterLastChange() : stretch.through();
     boolean hasCaughtUp = through.equals(look.end());
-    if (times.followJump(stretch.changes(), hasCaughtUp)) {
-      archive.noteJump(times.floorMillis());
-    }
-    stretch.changes().replaceAll(times::putInOrder);
-    if (look.format() < Release.FORMAT_0_5) {
-      stretch.changes().replaceAll(NodeChange::withOneTime);
-    }
-    long millis = hasCaughtUp ? times.caughtUp() : times.floorMillis();
-    archive.append(stretch.changes(), through, millis, times.floorMillis());
+    append(look, stretch.changes(), through, hasCaughtUp);
     inheritedMaxBytes = hasCaughtUp ? 0 : inheritedMaxBytes;
     readBytes = hasCaughtUp ? look.readers().appendedBytes() : readBytes + stretch.bytes();
 
@@ -203,6 +197,37 @@ public final class Archiver {
   /** It has every change through this. */
   public Moment end() {
     return archive.end();
+  }
+
+  private void append(
+      StreamState look, List<NodeChange> changes, StreamPosition through, boolean hasCaughtUp)
+      throws IOException {
+    if (times.followJump(changes, hasCaughtUp)) {
+      archive.noteJump(times.floorMillis());
+    }
+    changes.replaceAll(times::putInOrder);
+    if (look.format() < Release.FORMAT_0_5) {
+      changes.replaceAll(NodeChange::withOneTime);
+    }
+    long millis = hasCaughtUp ? times.caughtUp() : times.floorMillis();
+    archive.append(changes, through, millis, times.floorMillis());
+  }
+
+  /** Archives what the store has kept from before a fork, since a new run discards the backlog. */
+  private void readThrough(StreamPosition fork) throws IOException {
+    while (archive.position().isBefore(fork)) {
+      StreamState look = look();
+      if (!archive.canGoOnFrom(look) || look.end().isBefore(fork)) {
+        return;
+      }
+      if (!times.canDate()) {
+        store.sleep(PERIOD);
+      } else if (reader.read(archive.position(), look.end()).orElse(null)
+          instanceof StreamReader.Stretch kept) {
+        kept.changes().removeIf(it -> it.zxid() > fork.zxid());
+        append(look, kept.changes(), fork.isBefore(kept.through()) ? fork : kept.through(), false);
+      }
+    }
   }
 
   private OptionalLong forkIn(StreamState state) {
@@ -264,6 +289,9 @@ public final class Archiver {
   }
 
   private void beginRun(OptionalLong fork) throws IOException {
+    if (fork.isPresent()) {
+      readThrough(StreamPosition.ofVersion(fork.getAsLong()));
+    }
     Ancestry present = BackupNote.ancestryOf(store, clock.instant());
     Cursor cursor =
         Cursor.first(
