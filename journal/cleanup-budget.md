@@ -36,7 +36,7 @@ We measured how long after the timeout the last lock went, in virtual time, on o
 | 400 | 100 | 500 ms | 3.61 s | 3.65 s |
 | 1 | 40,000 | 5 ms | 1.34 s | 1.36 s |
 
-A reservation leaves out ACLs. At 64 kB a node they would make every large step run alone, so we let them overdraw the budget instead.
+A reservation leaves out ACLs. At 64 kB a node they would make every large step run alone, so we let them overdraw the budget instead. That, and the fixed size, [later exhausted a small heap](bug-work-under-way-exhausted-a-small-heap.md).
 
 The other background work needs no budget, because only a fixed number of its steps can be under way. By calculation, at the longest paths
 and ACLs, the removal of watches reads 8 MB at once, the reaper 33 MB of reminders and 512 nodes, a quota's recount 128 nodes, and the
