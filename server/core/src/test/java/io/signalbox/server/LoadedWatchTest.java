@@ -13,6 +13,7 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.apache.zookeeper.proto.CreateRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +69,38 @@ class LoadedWatchTest {
   @ExpectedToFail(value = "A missing node shows nothing", withExceptions = AssertionError.class)
   void soItDoesAfterAnImport() {
     assertHearsOfANodeThatCameAndWent(() -> new Copy(old).finish().load(rig).join());
+  }
+
+  @Test
+  void aPlannedMoveTakesThousandsOfOneSessionAlong() {
+    List<String> paths = IntStream.range(0, 3000).mapToObj(i -> "/x" + i).toList();
+    owner.outcomes(Client.times(3000, i -> exists(paths.get(i), true)));
+    move();
+    Client other = rig.connect(0);
+    other.must(Client.times(3000, i -> create(paths.get(i), PERSISTENT)));
+    other.must(Client.times(3000, i -> Client.delete(paths.get(i))));
+
+    Client client = resumed();
+    client.connect(1);
+    client.must(client.setWatches(List.of(), paths, List.of()));
+
+    assertThat(client.events().size()).isEqualTo(3000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Its event is not taken along", withExceptions = AssertionError.class)
+  void evenOneWhoseNodeCameJustBeforeIt() {
+    owner.outcomes(exists("/x", true));
+    owner.cut();
+    old.connect(0).must(create("/x", PERSISTENT));
+    move();
+    rig.connect(0).must(Client.delete("/x"));
+
+    Client client = resumed();
+    client.connect(1);
+    client.must(client.setWatches(List.of(), List.of("/x"), List.of()));
+
+    assertThat(client.events()).containsExactly("CREATED /x");
   }
 
   private void assertHearsOfANodeThatCameAndWent(Runnable load) {

@@ -28,7 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +49,9 @@ final class ListenerScan {
 
   /** There may be millions, and each takes a look at its node. */
   private static final int MAX_DATA_WATCHES = 16_000;
+
+  /** So many of those fit in any transaction, and a session may have several such parts. */
+  private static final int WATCHES_A_PART = 100;
 
   private static final int FIRST_PAGE_ROWS = 2;
   private static final int PAGE_ROWS = 512;
@@ -98,8 +101,7 @@ final class ListenerScan {
     Map<Long, Listener> all = new TreeMap<>();
     watchesBySession.forEach((session, watches) -> all.put(session, listener(session, watches)));
     all.values().removeIf(it -> it.sizeBytes() > shareBytes);
-    addWatchesOnMissingNodes(all);
-    return new Listeners(List.copyOf(all.values()));
+    return new Listeners(withWatchesOnMissingNodes(all));
   }
 
   private void findSubscribers(@Nullable Registration last) {
@@ -151,22 +153,22 @@ final class ListenerScan {
   }
 
   /** They get only the room that is left, since no session depends on them. */
-  private void addWatchesOnMissingNodes(Map<Long, Listener> all) {
-    int roomBytes = MAX_BYTES - all.values().stream().mapToInt(Listener::sizeBytes).sum();
+  private List<Listener> withWatchesOnMissingNodes(Map<Long, Listener> listeners) {
+    List<Listener> all = new ArrayList<>(listeners.values());
+    int roomBytes = MAX_BYTES - all.stream().mapToInt(Listener::sizeBytes).sum();
     for (Map.Entry<Long, List<Watch>> each : onMissingNodes.entrySet()) {
       long session = each.getKey();
-      Listener old = all.getOrDefault(session, new Listener(session, List.of(), 0, List.of()));
-      List<Watch> watches =
-          Stream.concat(old.watches().stream(), each.getValue().stream())
-              .limit(MAX_SESSION_WATCHES)
-              .toList();
-      var wider = new Listener(session, watches, old.mustHaveSeen(), old.packs());
-      int addedBytes = wider.sizeBytes() - (all.containsKey(session) ? old.sizeBytes() : 0);
-      if (addedBytes <= roomBytes && wider.sizeBytes() <= MAX_SESSION_BYTES) {
-        roomBytes -= addedBytes;
-        all.put(session, wider);
+      long mustHaveSeen = listeners.get(session) instanceof Listener it ? it.mustHaveSeen() : 0;
+      for (List<Watch> watches :
+          each.getValue().stream().gather(Gatherers.windowFixed(WATCHES_A_PART)).toList()) {
+        var part = new Listener(session, watches, mustHaveSeen, List.of());
+        if (part.sizeBytes() <= roomBytes) {
+          roomBytes -= part.sizeBytes();
+          all.add(part);
+        }
       }
     }
+    return all;
   }
 
   private void readLogs(long session, Set<Watch> watches) {
