@@ -22,7 +22,9 @@ At each change of version it reads the log's new entries, and adds those of the 
 The entries must add up to the change in the counters. If they do not, as beside a server of 0.4, the count is given up and tried again in a later round.
 Any server's recount closes a log, so one whose opener has died does not grow for long.
 
-**Cost.** A write under a quota has one more conflict key, which only the opening of a log touches. While one is open, each write in that subtree also stores its path. The reply to a new quota on such a subtree takes three walks, not two.
+**A mistake.** At first only the opening aborted the writers under way. One of them then left an entry behind a log that had just closed, which the test showed once other changes had shifted its timing.
+
+**Cost.** A write under a quota has one more conflict key, which only the opening or closing of a log touches. While one is open, each write in that subtree also stores its path. The reply to a new quota on such a subtree takes three walks, not two.
 A count that falls a million entries behind is given up, and the quota keeps the survey's figure until a later one succeeds.
 
 **Tests.** `QuotaTest.aNewQuotaOnABusySubtreeThatOutlastsItsVersionIsExact` and the next. All three cases failed on the old recount.

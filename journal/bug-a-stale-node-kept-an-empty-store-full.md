@@ -15,4 +15,4 @@
 **What is left.** The same tester filled a disk far smaller than the guide asks for, and deleted the data. That node stayed out, since it has no room to log the deletes. It says that it waits for room, and comes back if it is given some or is wiped.
 To drop its files by itself would give up writes that it has vouched for.
 
-**Test.** `AilingNodeTest.andBesideANodeThatMissedTheDeletesUnlessWhatIsLeftWouldFillIt`.
+**Test.** `AilingNodeTest.andBesideANodeThatMissedTheDeletesUnlessWhatIsLeftWouldFillIt`. The finder's script for the cut passes. The one for the hung checkpoint could not set its case up on a crowded machine.
