@@ -149,13 +149,13 @@ final class Export implements Backup.Sink {
       }
       warnings.add(problem + ". They and their ephemerals are left out");
     }
-    leaveQueuesIfNeeded(timeoutsMillis);
     if (!lockedOut.isEmpty()) {
       warnings.add(
           "%,d of %,d sessions have a password that ZooKeeper will not accept, and will expire there."
                   .formatted(lockedOut.size(), timeoutsMillis.size())
               + " To keep them, restart the servers with session.exportable=true and export again");
     }
+    leaveQueuesIfNeeded(timeoutsMillis);
     return timeoutsMillis;
   }
 
