@@ -33,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The standby and the archiver notice wherever their store's history forks. */
 class ForkedReadersTest {
@@ -129,6 +130,23 @@ class ForkedReadersTest {
     assertThat(archiving.archive().gapsAfter(0))
         .singleElement()
         .matches(it -> it.from().zxid() == keptZxid);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "They lie in the gap before the new base",
+      withExceptions = AssertionError.class)
+  void andThoseBetweenTheForkAndItsReturn() throws IOException {
+    beginBranch();
+    rig.connect(0).must(create("/later", PERSISTENT));
+
+    archiving.start().awaitBase();
+
+    List<String> paths = new ArrayList<>();
+    archiving
+        .archive()
+        .read(When.zxid(keptZxid), When.zxid(Long.MAX_VALUE), it -> paths.add(it.path()));
+    assertThat(paths).contains("/later");
   }
 
   @Test
