@@ -1,5 +1,6 @@
 package io.signalbox.server;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.close;
@@ -235,6 +236,20 @@ class CleanupDeadlineTest {
   @ParameterizedTest
   @CsvSource({"350", "400"})
   void soDoesOneLockWhileFreshVersionsAreSlowToo(int syncMillis) {
+    assertThatOneLockGoesBesideNewAcls(syncMillis);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Even one lost race can be too many", withExceptions = AssertionError.class)
+  void evenWithSyncsOfHalfASecond() {
+    for (int seed = 0; seed < 20; seed++) {
+      rig = new Rig(seed, servers);
+      rig.runFor(ofMillis(25L * seed));
+      assertThatOneLockGoesBesideNewAcls(500);
+    }
+  }
+
+  private void assertThatOneLockGoesBesideNewAcls(int syncMillis) {
     List<Client> owner = owners("/locks", 1, 1);
     Client setter = rig.connect(0);
     setter.must(Client.addWatch("/locks", false));

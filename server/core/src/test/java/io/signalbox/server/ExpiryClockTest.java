@@ -156,6 +156,14 @@ class ExpiryClockTest {
     assertThat(rig.count("sessions.expired")).isZero();
   }
 
+  /** Among them are those of claims on slices. */
+  @Test
+  void aLockGoesInTimeThoughHalfOfAllOutcomesAreLost() {
+    for (int seed = 0; seed < 60; seed++) {
+      assertThatALockGoesInTimeBeside(new Rig(seed, 3), ModelStore.Fault.UNKNOWN_BUT_COMMITTED, 0.5);
+    }
+  }
+
   /** Such a store still answers clients that try again. */
   @Test
   void aLockGoesInTimeThoughMostCommitsFail() {

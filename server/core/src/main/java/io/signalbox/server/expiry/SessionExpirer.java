@@ -139,7 +139,10 @@ final class SessionExpirer {
     for (Slice slice : slices) {
       long claim = membership.claims()[slice.number];
       long ageNanos = claim == 0 ? Long.MAX_VALUE : clock.nanosSince(claim);
-      if (slice.claiming || claim < slice.ownClaim) {
+      if (slice.mayHaveClaimed && !slice.claiming && claim > slice.ownClaim) {
+ slice.take(claim, version, slice.claimedNanos);
+}
+ if (slice.claiming || claim < slice.ownClaim) {
         continue;
       }
       if (claim > slice.ownClaim) {
@@ -203,8 +206,13 @@ final class SessionExpirer {
   private final class Slice {
     private final int number;
     private long ownClaim;
+ private long claimedNanos;
     private boolean isOwn;
     private boolean claiming;
+
+/** Whether its last claim has no known outcome. If that won, nobody else will scan. */
+ private boolean mayHaveClaimed;
+
     private long lookAheadNanos = LOOK_AHEAD.toNanos();
 
     /**
@@ -223,6 +231,7 @@ final class SessionExpirer {
       expiry.claim(number, claim);
       claiming = true;
       long sentNanos = context.loop().nowNanos();
+ claimedNanos = sentNanos;
       context
           .store()
           .commit(
@@ -239,8 +248,9 @@ final class SessionExpirer {
                   reaper.reapSlice(number, version);
                   trimmer.trimFeeds(number, version);
                 } else {
-                  claiming = false;
-                }
+ claiming = false;
+ mayHaveClaimed = outcome instanceof Outcome.Unknown;
+}
               });
     }
 
@@ -259,6 +269,7 @@ final class SessionExpirer {
 
     void take(long claim, long version, long sentNanos) {
       ownClaim = claim;
+ mayHaveClaimed = false;
       isOwn = true;
       claiming = context.loop().nowNanos() - scannedNanos + lookAheadNanos >= clearNanos;
       if (claiming) {
