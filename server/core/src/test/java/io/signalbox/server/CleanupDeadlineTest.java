@@ -1,6 +1,5 @@
 package io.signalbox.server;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.close;
@@ -20,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Locks go in time on slow disks, whatever else is to be cleared up. And the rest goes too. */
 class CleanupDeadlineTest {
@@ -240,7 +240,9 @@ class CleanupDeadlineTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Even one lost race can be too many", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Even one lost race can be too many",
+      withExceptions = AssertionError.class)
   void evenWithSyncsOfHalfASecond() {
     for (int seed = 0; seed < 20; seed++) {
       rig = new Rig(seed, servers);

@@ -160,7 +160,8 @@ class ExpiryClockTest {
   @Test
   void aLockGoesInTimeThoughHalfOfAllOutcomesAreLost() {
     for (int seed = 0; seed < 60; seed++) {
-      assertThatALockGoesInTimeBeside(new Rig(seed, 3), ModelStore.Fault.UNKNOWN_BUT_COMMITTED, 0.5);
+      assertThatALockGoesInTimeBeside(
+          new Rig(seed, 3), ModelStore.Fault.UNKNOWN_BUT_COMMITTED, 0.5);
     }
   }
 

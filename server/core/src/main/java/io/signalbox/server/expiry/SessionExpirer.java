@@ -140,9 +140,9 @@ final class SessionExpirer {
       long claim = membership.claims()[slice.number];
       long ageNanos = claim == 0 ? Long.MAX_VALUE : clock.nanosSince(claim);
       if (slice.mayHaveClaimed && !slice.claiming && claim > slice.ownClaim) {
- slice.take(claim, version, slice.claimedNanos);
-}
- if (slice.claiming || claim < slice.ownClaim) {
+        slice.take(claim, version, slice.claimedNanos);
+      }
+      if (slice.claiming || claim < slice.ownClaim) {
         continue;
       }
       if (claim > slice.ownClaim) {
@@ -206,12 +206,12 @@ final class SessionExpirer {
   private final class Slice {
     private final int number;
     private long ownClaim;
- private long claimedNanos;
+    private long claimedNanos;
     private boolean isOwn;
     private boolean claiming;
 
-/** Whether its last claim has no known outcome. If that won, nobody else will scan. */
- private boolean mayHaveClaimed;
+    /** Whether its last claim has no known outcome. If that won, nobody else will scan. */
+    private boolean mayHaveClaimed;
 
     private long lookAheadNanos = LOOK_AHEAD.toNanos();
 
@@ -231,7 +231,7 @@ final class SessionExpirer {
       expiry.claim(number, claim);
       claiming = true;
       long sentNanos = context.loop().nowNanos();
- claimedNanos = sentNanos;
+      claimedNanos = sentNanos;
       context
           .store()
           .commit(
@@ -248,9 +248,9 @@ final class SessionExpirer {
                   reaper.reapSlice(number, version);
                   trimmer.trimFeeds(number, version);
                 } else {
- claiming = false;
- mayHaveClaimed = outcome instanceof Outcome.Unknown;
-}
+                  claiming = false;
+                  mayHaveClaimed = outcome instanceof Outcome.Unknown;
+                }
               });
     }
 
@@ -269,7 +269,7 @@ final class SessionExpirer {
 
     void take(long claim, long version, long sentNanos) {
       ownClaim = claim;
- mayHaveClaimed = false;
+      mayHaveClaimed = false;
       isOwn = true;
       claiming = context.loop().nowNanos() - scannedNanos + lookAheadNanos >= clearNanos;
       if (claiming) {
