@@ -43,3 +43,5 @@ These were read, and not run.
 | `ToldExpiredTest`, a session that was given up | **Looser:** it lost its mark on an easier input. The old input is back, marked. |
 | `AbandonedHandshakeTest`, a write behind a prompt handshake | **Looser:** it came to need TLS. The plain form is back, marked. |
 | `FoundationDbTrapsTest` | **Looser,** since its fix was undone. `VersionstampMappingTest` has its marked test again. |
+| `CleanupDeadlineTest`, one lock beside new ACLs | **Looser:** its syncs went from 500 to 400 ms. The old input is back, marked. |
+| `ExportedSessionsTest`, `BirthmarkTest`, and the others through 27877a98 | As strict. |
