@@ -470,6 +470,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 
 **The standby, the archive and undo**
 - [A dead archiver lost history](bug-a-dead-archiver-lost-history.md)
+- [A fork discarded the archive's backlog](bug-a-fork-discarded-the-archives-backlog.md)
 - [Replacing a node filled the healthy ones](bug-a-move-filled-healthy-nodes.md)
 - [A neighbour on FoundationDB blocked a promotion, and nothing said so beforehand](bug-a-neighbour-blocked-a-promotion-unseen.md)
 - [A planned promotion ended every session, and a forced one left places in queues](bug-a-promotion-ended-every-session.md)
@@ -553,6 +554,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 **Sessions and locks**
 - [A client was told "expired" before its nodes were gone](bug-a-client-was-told-expired-before-its-nodes-were-gone.md)
 - [A close behind a call was dropped](bug-a-close-behind-a-call-was-dropped.md)
+- [A compaction closed a connection that had just resumed](bug-a-compaction-closed-a-new-connection.md)
 - [A full port expired live clients](bug-a-full-port-expired-live-clients.md)
 - [A lock waited behind heavy leftovers](bug-a-lock-waited-behind-heavy-leftovers.md)
 - [A moving client gets less than its rate](bug-a-moving-client-gets-less-than-its-rate.md)
@@ -585,6 +587,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [A store that was set back needed an option](bug-a-set-back-store-needed-an-option.md)
 - [A node that had missed the deletes kept an empty store full](bug-a-stale-node-kept-an-empty-store-full.md)
 - [A walk of the tree threw at a node that was being deleted](bug-a-walk-meets-half-a-node.md)
+- [A claim of unknown outcome left its slice unscanned](bug-a-won-claim-left-its-slice-unscanned.md)
 - [A write behind an abandoned handshake for a new session landed late](bug-a-write-behind-a-new-handshake-landed-late.md)
 - [A wrong password used up a user's rates](bug-a-wrong-password-used-up-a-rate.md)
 - [An early answer to a resumption promised too little](bug-an-early-answer-promised-too-little.md)

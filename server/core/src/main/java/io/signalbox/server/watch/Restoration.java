@@ -171,7 +171,10 @@ final class Restoration {
     if (trimmed > 0) {
       // The log has been compacted meanwhile, so the rest is among what was kept, or is lost.
       long readZxid = after instanceof LogPosition.EndOf ? after.zxid() : after.zxid() - 1;
-      if (catchUp.lostThrough() > readZxid || watches.hasUnlisted()) {
+      // Only a new connection finds out which one-shot watches the saved events have spent.
+      boolean needsSavedEvents =
+          watches.hasUnlisted() && !watches.held().allMatch(Watch::isPersistent);
+      if (catchUp.lostThrough() > readZxid || needsSavedEvents) {
         watcher.giveUp();
         return;
       }
