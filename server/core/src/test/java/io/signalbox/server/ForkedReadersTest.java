@@ -1,5 +1,10 @@
 package io.signalbox.server;
 
+import io.signalbox.server.schema.Author;
+import io.signalbox.server.archive.Archive;
+import io.signalbox.server.archive.PastTree;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.SEQUENTIAL;
@@ -33,7 +38,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The standby and the archiver notice wherever their store's history forks. */
 class ForkedReadersTest {
@@ -133,9 +137,6 @@ class ForkedReadersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "They lie in the gap before the new base",
-      withExceptions = AssertionError.class)
   void andThoseBetweenTheForkAndItsReturn() throws IOException {
     beginBranch();
     rig.connect(0).must(create("/later", PERSISTENT));
@@ -147,6 +148,66 @@ class ForkedReadersTest {
         .archive()
         .read(When.zxid(keptZxid), When.zxid(Long.MAX_VALUE), it -> paths.add(it.path()));
     assertThat(paths).contains("/later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeletionFromThatTimeCanBeUndone(boolean isRestarted) throws IOException {
+    beginBranch();
+    Client later = rig.connect(0);
+    later.must(Client.set("/kept", "new"));
+    Client.Frame job = later.call(create("/kept/", SEQUENTIAL));
+    later.must(Client.delete(job.path()));
+    rig.runFor(ofSeconds(20));
+    When between = When.time(archiving.clock.instant().minusSeconds(10));
+
+    (isRestarted ? archiving.start() : archiving).awaitBase();
+
+    Archive archive = archiving.archive();
+    assertThat(archive.zxidOf(between)).isGreaterThan(job.zxid());
+    long zxid = archive.zxidOf(When.zxid(job.zxid()));
+    assertThat(PastTree.at(archive, zxid, Assertions::fail).ancestry())
+        .isEqualTo(regions.far().look(Ancestry::in).orElseThrow());
+    var choice = new Deletions.Choice(Set.of(later.session), Optional.empty());
+    var request = new Undo.Request("/kept", "/kept", zxid, choice, false, false);
+    new Undo(archiving.store, archive, request, archiving.clock).run(new Author(Author.Kind.RESTORE, 0, "root", "host"), _ -> {});
+    later.must(Client.exists(job.path(), false));
+    assertThat(later.call(create("/kept/", SEQUENTIAL)).path()).isGreaterThan(job.path());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void afterALossOfArchivedChangesANewDirectoryGetsAllTheLaterOnes(
+      boolean isOldDisk, boolean isRestarted) throws IOException {
+    Map<Key, byte[]> disk = new TreeMap<>(rig.store.contents());
+    client.must(create("/lost", PERSISTENT));
+    catchUp();
+    catchUp();
+    rig.runFor(ofSeconds(1));
+    putBack(disk);
+    if (!isOldDisk) {
+      beginBranch();
+    }
+    rig.connect(0).must(create("/later", PERSISTENT));
+    if (isRestarted) {
+      assertThatThrownBy(archiving::start).hasMessageContaining("has lost writes");
+    } else {
+      assertThat(archiving.step()).isFalse();
+    }
+    rig.connect(0).must(create("/last", PERSISTENT));
+
+    Archiving next = new Archiving(rig).start().awaitBase();
+
+    assertThatThrownBy(archiving::start).hasMessageContaining("another");
+    assertThat(next.step()).isTrue();
+    assertThat(pathsIn(next)).containsExactly("/later", "/last");
+    assertThat(pathsIn(archiving)).containsExactly("/kept", "/lost");
+  }
+
+  private static List<String> pathsIn(Archiving archiving) {
+    List<String> paths = new ArrayList<>();
+    archiving.archive().read(When.zxid(0), When.zxid(Long.MAX_VALUE), it -> paths.add(it.path()));
+    return paths;
   }
 
   @Test

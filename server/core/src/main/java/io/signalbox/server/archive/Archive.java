@@ -133,7 +133,8 @@ public final class Archive {
       List<Moment> starts = run.segments();
       for (int i = 0; i < starts.size() && !through.isBefore(starts.get(i)); i++) {
         Moment next = i + 1 < starts.size() ? starts.get(i + 1) : endOf(run);
-        if (after.isBefore(next) && !through.equals(When.zxid(starts.get(i).zxid()))) {
+        // An empty segment at a fork may have given its name to the next run's first.
+        if (next.zxid() > starts.get(i).zxid() && after.isBefore(next) && !through.equals(When.zxid(starts.get(i).zxid()))) {
           Segment segment = Segment.open(folder, starts.get(i));
           if (segment.end().zxid() < next.zxid()) {
             throw folder.damage(Segment.nameOf(segment.start()), "it is an older, shorter copy");
@@ -166,7 +167,7 @@ public final class Archive {
       throw new TransferFailure(
           "the archive cannot show %s: the base that was begun at %s is not complete"
               .formatted(when, run.start()));
-    } else if (when.isBefore(run.start()) || zxid < run.bases().getFirst().zxid()) {
+    } else if (when.isBefore(run.start()) || (zxid < run.bases().getFirst().zxid() && !followsFromEarlierBase(run))) {
       throw new TransferFailure(
           "%s is too early: the archive's first base%s is of %s"
               .formatted(
@@ -177,10 +178,29 @@ public final class Archive {
     return zxid;
   }
 
+  /**
+   * Whether only forks lie between the run and a base, and those have rewritten no node. Before the
+   * format of 0.5 a fork raised the counters themselves, which is not among the changes.
+   */
+  private boolean followsFromEarlierBase(Manifest.Run run) {
+    for (Manifest.Run earlier : runs.subList(0, runs.indexOf(run)).reversed()) {
+      if (earlier.stream() != run.stream()) {
+        return false;
+      } else if (!earlier.bases().isEmpty()) {
+        Ancestry before = Base.noteOf(folder, earlier.bases().getLast().zxid()).ancestry();
+        Ancestry after = Base.noteOf(folder, run.bases().getFirst().zxid()).ancestry();
+        return after.namesSkipped() == before.namesSkipped()
+            || !after.nameOffsets().equals(before.nameOffsets());
+      }
+    }
+    return false;
+  }
+
   /** Fills some empty subtrees as of a zxid that {@link #zxidOf} gave. */
   BackupNote replay(long zxid, List<Subtree> trees) {
     long base =
-        runOf(When.zxid(zxid)).bases().stream()
+        runs.stream()
+            .flatMap(run -> run.bases().stream())
             .mapToLong(Moment::zxid)
             .filter(it -> it <= zxid)
             .max()
@@ -194,7 +214,12 @@ public final class Archive {
               tell("Reading the base", ++itemsRead);
             });
     read(When.zxid(base), When.zxid(zxid), change -> trees.forEach(tree -> tree.apply(change)));
-    return note;
+    // A base from before a fork does not know the branch.
+    return runOf(When.zxid(zxid)).bases().stream()
+        .findFirst()
+        .filter(first -> first.zxid() > base)
+        .map(first -> Base.noteOf(folder, first.zxid()))
+        .orElse(note);
   }
 
   Optional<Ancestry> branch() {

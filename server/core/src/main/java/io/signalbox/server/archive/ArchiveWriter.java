@@ -77,8 +77,12 @@ final class ArchiveWriter {
     return manifest.runs().getLast().stream();
   }
 
+  boolean isEmpty() {
+    return manifest.runs().isEmpty();
+  }
+
   boolean isOf(long stream) {
-    return !manifest.runs().isEmpty() && stream() == stream;
+    return !isEmpty() && stream() == stream;
   }
 
   Optional<Ancestry> branch() {
@@ -100,6 +104,13 @@ final class ArchiveWriter {
 
   boolean canGoOnFrom(StreamState state) {
     return isSound && state.hasAllAfter(stream(), position());
+  }
+
+  /** Whether it has each change that the store no longer keeps. */
+  boolean hasReachedCursorIn(StreamState state) {
+    return isSound
+        && state.records(stream())
+        && !position().isBefore(state.cursor().orElseThrow().position());
   }
 
   /**

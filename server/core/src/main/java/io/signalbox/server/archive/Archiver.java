@@ -1,5 +1,6 @@
 package io.signalbox.server.archive;
 
+import java.util.function.Predicate;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.ChangeStream;
@@ -23,8 +24,9 @@ import java.util.random.RandomGenerator;
 /**
  * Moves changes from the store's stream into an archive. It removes none from the store before it
  * is durable, so it may be killed at any point. If the stream has been dropped meanwhile, it
- * records the gap and starts a new run, with a new base. So it does where the store's history
- * forks, unless it has changes that the store has lost.
+ * records the gap and starts a new run, with a new base. Where the store's history forks, a new run
+ * goes on with the same backlog. If the archive has changes that the store has lost, that run is
+ * left to a new archive.
  */
 public final class Archiver {
   /** How often it reads the stream, once it has caught up. */
@@ -32,6 +34,9 @@ public final class Archiver {
 
   /** Another archiver that does not move the cursor for this long is taken to be dead. */
   private static final Duration RIVAL_SILENCE = Duration.ofSeconds(5);
+
+  /** The reader in a cursor whose archive has ended, so that a new one may have its backlog. */
+  private static final long NOBODY = 0;
 
   /** What an archiver needs of its process. */
   public interface Host extends ReaderHost {
@@ -106,12 +111,19 @@ public final class Archiver {
       }
     }
     if (lossAt(fork).orElse(null) instanceof String loss) {
+      leaveBacklog();
       throw new TransferFailure(loss);
+    } else if (archive.isEmpty() && isLeft(state)) {
+      adoptBacklog();
+      return;
     }
     if (state.isOn()) {
       store.sleep(RIVAL_SILENCE);
       if (!store.look(StreamState::in).cursor().equals(state.cursor())) {
         throw new TransferFailure("another archiver of this store is running");
+      }
+      if (isLeft(state) && !archive.isOf(state.cursor().orElseThrow().stream())) {
+        throw new TransferFailure("the store has lost writes: name a new directory");
       }
       Cursor cursor = state.cursor().orElseThrow();
       // One that has never moved may be that of a start which was killed before it wrote a file.
@@ -121,7 +133,7 @@ public final class Archiver {
                     + " mount its disk. To give that archive up, run 'signalbox archive --off' first")
                 .formatted(new Moment(cursor.zxid(), cursor.millis())));
       }
-      if (fork.isEmpty() || !archive.canGoOnFrom(state)) {
+      if (fork.isEmpty() || !archive.hasReachedCursorIn(state)) {
         host.warn(
             "the changes that the store kept do not follow on from this archive, and are dropped");
       }
@@ -142,6 +154,7 @@ public final class Archiver {
     StreamState look = look();
     OptionalLong fork = forkIn(look);
     if (lossAt(fork).orElse(null) instanceof String loss) {
+      leaveBacklog();
       host.warn(loss);
       return false;
     } else if (!isMine(look)) {
@@ -213,7 +226,7 @@ public final class Archiver {
     archive.append(changes, through, millis, times.floorMillis());
   }
 
-  /** Archives what the store has kept from before a fork, since a new run discards the backlog. */
+  /** Archives what the store has kept from before a fork, which belongs to the old run. */
   private void readThrough(StreamPosition fork) throws IOException {
     while (archive.position().isBefore(fork)) {
       StreamState look = look();
@@ -240,7 +253,7 @@ public final class Archiver {
     return fork.isPresent() && archive.zxidsBetween(fork.getAsLong(), Long.MAX_VALUE).getCount() > 0
         ? Optional.of(
             ("the store has lost writes after zxid 0x%x. This archive keeps them, and ends at %s:"
-                    + " run 'signalbox archive --off', and name a new directory")
+                    + " name a new directory, which gets the changes since then")
                 .formatted(fork.getAsLong(), end()))
         : Optional.empty();
   }
@@ -283,14 +296,71 @@ public final class Archiver {
   }
 
   private Cursor movedToTheEnd(Cursor old) {
-
     long maxBytes = Math.max(inheritedMaxBytes, host.maxBacklogBytes());
     return old.moved(id, archive.position(), archive.end().millis(), readBytes, maxBytes);
+  }
+
+  private static boolean isLeft(StreamState state) {
+    return state.isOn() && state.cursor().orElseThrow().reader() == NOBODY;
+  }
+
+  private void leaveBacklog() {
+    leaveBacklog(state -> state.records(archive.stream()), archive.stream());
+  }
+
+  private void leaveBacklog(Predicate<StreamState> isDue, long stream) {
+    store.transact(
+        StreamState::in,
+        (state, into) -> {
+          if (isDue.test(state)) {
+            Cursor left = state.cursor().orElseThrow().renamed(stream, NOBODY);
+            store.tables().stream().advance(left, state.readers(), into);
+          }
+        });
+  }
+
+  /** The stream gets a new name first, so that the old archive has no claim to it. */
+  private void adoptBacklog() throws IOException {
+    long stream = random.nextLong();
+    leaveBacklog(Archiver::isLeft, stream);
+    if (!beginRunWithBacklog(stream, 0)) {
+      throw new TransferFailure("another archiver of this store is running");
+    }
+  }
+
+  /**
+   * Begins a run just before the first change that the store has kept after the zxid. The gap then
+   * has only the history that is lost. False if the store does not record that stream.
+   */
+  private boolean beginRunWithBacklog(long stream, long afterZxid) throws IOException {
+    Ancestry present = BackupNote.ancestryOf(store, clock.instant());
+    for (StreamState look = look(); look.records(stream); look = look()) {
+      Cursor cursor = look.cursor().orElseThrow();
+      var after = StreamPosition.ofVersion(Math.max(afterZxid, cursor.zxid()));
+      if (times.canDate()
+          && store.await(reader.fetch(after, look.end())).orElse(null)
+              instanceof StreamReader.Fetched fetched
+          && reader.decode(fetched).orElse(null) instanceof StreamReader.Stretch kept) {
+        times.pass(fetched.commits().isEmpty() ? times.agreedMillis() : cursor.millis());
+        kept.changes().stream().findFirst().ifPresent(times::putInOrder);
+        archive.beginRun(afterZxid, stream, present, reader.startOf(fetched), times.floorMillis());
+        branch = Optional.of(present);
+        cursorZxid = 0;
+        store.transact(StreamState::in, this::takeOver);
+        return true;
+      }
+      store.sleep(PERIOD);
+    }
+    return false;
   }
 
   private void beginRun(OptionalLong fork) throws IOException {
     if (fork.isPresent()) {
       readThrough(StreamPosition.ofVersion(fork.getAsLong()));
+      if (archive.hasReachedCursorIn(look())
+          && beginRunWithBacklog(archive.stream(), fork.getAsLong())) {
+        return;
+      }
     }
     Ancestry present = BackupNote.ancestryOf(store, clock.instant());
     Cursor cursor =

@@ -142,6 +142,11 @@ public final class StreamReader {
     return Optional.of(new Stretch(changes, batches, fetched.through, bytes));
   }
 
+  /** The last position that lies before all its changes. */
+  StreamPosition startOf(Fetched fetched) {
+    return fetched.commits.isEmpty() ? fetched.through : before(fetched.commits.getFirst());
+  }
+
   private StreamPosition before(Commit commit) {
     return stream.before(commit.entries.getFirst());
   }

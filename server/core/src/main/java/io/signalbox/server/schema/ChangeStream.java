@@ -120,6 +120,11 @@ public final class ChangeStream {
       return new Cursor(role, stream, byReader, to, toMillis, toBytes, maxBytes, isDropped);
     }
 
+    public Cursor renamed(long newStream, long newReader) {
+      return new Cursor(
+          role, newStream, newReader, position, millis, bytes, maxBacklogBytes, isDropped);
+    }
+
     private Cursor dropped() {
       return new Cursor(role, stream, reader, position, millis, bytes, maxBacklogBytes, true);
     }
