@@ -1,5 +1,7 @@
 package io.signalbox.server;
 
+import java.util.Optional;
+import io.signalbox.server.quota.ArchiveBacklog;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.container;
@@ -81,6 +83,42 @@ class ArchiveBacklogTest {
     assertThat(write(delete("/held"))).isTrue();
     rig.store.setFull(false);
     assertThatItGetsEveryWrite();
+  }
+
+  @Test
+  void newLocksGetTheirParentsForAsLongAsTheOperatorIsToldSo() {
+    fillTheBacklog();
+
+    for (int i = 0; write(create("/" + "x".repeat(100) + i, new byte[0], PERSISTENT)); i++) {
+      assertThat(i).isLessThan(50_000);
+    }
+
+    assertThat(rig.server(0).admin().archiveBacklog().refusal().orElseThrow()).contains("parents");
+    assertThat(write(create("/data/lock", EPHEMERAL))).isTrue();
+  }
+
+  @Test
+  void alsoIfTheBacklogHasFilledTheStore() {
+    fillTheBacklog();
+    rig.store.setFull(true);
+    rig.runFor(Duration.ofSeconds(5));
+
+    assertThat(write(create("/locks", new byte[0], PERSISTENT))).isTrue();
+  }
+
+  @Test
+  void theOperatorIsWarnedBeforeAnythingIsRefused() throws IOException {
+    rig.runFor(Duration.ofSeconds(15));
+    assertThat(warning().orElseThrow()).contains("15 s BEHIND");
+
+    archiving.start().catchUp();
+    rig.runFor(Duration.ofSeconds(1));
+    assertThat(warning()).isEmpty();
+  }
+
+  private Optional<String> warning() {
+    return ArchiveBacklog.warning(
+        archiving.store.look(view -> view.tables().stream().readers(view)), archiving.clock.millis());
   }
 
   @Test

@@ -110,6 +110,7 @@ public final class StatusCommand implements Callable<Integer> {
           target.blocking().look(view -> view.tables().stream().readers(view));
       ArchiveBacklog backlog = ArchiveBacklog.of(readers);
       backlog.refusal().ifPresent(System.out::println);
+      ArchiveBacklog.warning(readers, System.currentTimeMillis()).ifPresent(System.out::println);
       if (isStoreFull && backlog == ArchiveBacklog.WITHIN_LIMIT) {
         System.out.printf(
             "%,d MB of the store are changes that wait for 'signalbox archive'.%n",

@@ -114,7 +114,12 @@ public final class Reserve {
   }
 
   private synchronized boolean has(Purse purse, long bytes) {
-    return spent.getOrDefault(purse, 0L) + bytes <= PURSE_BYTES;
+    return !isRationed() || spent.getOrDefault(purse, 0L) + bytes <= PURSE_BYTES;
+  }
+
+  /** In a store that has room, the backlog itself measures what was admitted. */
+  private boolean isRationed() {
+    return isInUse || backlog != ArchiveBacklog.PAST_LIMIT;
   }
 
   private synchronized boolean hasLastResorts(int count) {
@@ -122,7 +127,7 @@ public final class Reserve {
   }
 
   private synchronized void spend(Purse purse, long bytes) {
-    spent.put(purse, Math.max(0, spent.getOrDefault(purse, 0L) + bytes));
+    spent.put(purse, isRationed() ? Math.max(0, spent.getOrDefault(purse, 0L) + bytes) : 0);
   }
 
   private synchronized void spendLastResorts(int count) {
@@ -214,7 +219,7 @@ public final class Reserve {
       return switch (purse) {
         case ACLS, QUOTAS -> true;
         case CONTAINERS -> !isInGrower(path) || growers.contains(Paths.ROOT);
-        case EMPTY_NODES -> !growers.isEmpty() && !isInGrower(path);
+        case EMPTY_NODES -> (!growers.isEmpty() || backlog != ArchiveBacklog.NEGLIGIBLE) && !isInGrower(path);
         case ORDINARY -> !growers.isEmpty() && !isInGrower(path) && !isLastResort;
       };
     }
