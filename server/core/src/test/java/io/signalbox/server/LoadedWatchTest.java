@@ -1,5 +1,7 @@
 package io.signalbox.server;
 
+import io.signalbox.server.schema.Ancestry;
+import io.signalbox.server.transfer.Leap;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.create;
 import static io.signalbox.server.Client.exists;
@@ -88,7 +90,6 @@ class LoadedWatchTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Its event is not taken along", withExceptions = AssertionError.class)
   void evenOneWhoseNodeCameJustBeforeIt() {
     owner.outcomes(exists("/x", true));
     owner.cut();
@@ -101,6 +102,83 @@ class LoadedWatchTest {
     client.must(client.setWatches(List.of(), List.of("/x"), List.of()));
 
     assertThat(client.events()).containsExactly("CREATED /x");
+  }
+
+  /** After 200 s the event is saved. With nine others it is in the shared feed. */
+  @ParameterizedTest
+  @CsvSource({"0,1,true", "9,1,true", "0,200,true", "9,200,true", "9,1,false", "0,200,false", "9,200,false"})
+  void orWhoseEventWasSentAndNotRead(int others, int seconds, boolean goesBefore) {
+    for (int i = 0; i < others; i++) {
+      old.connect(0).outcomes(exists("/x", true));
+    }
+    owner.outcomes(exists("/x", true), exists("/other", true));
+    owner.stopReading();
+    old.connect(0).must(create("/x", PERSISTENT));
+    old.runFor(Duration.ofSeconds(seconds));
+    if (goesBefore) {
+      old.connect(0).must(Client.delete("/x"));
+    }
+    move();
+    rig.connect(0).outcomes(Client.delete("/x"));
+
+    Client client = resumed();
+    client.connect(1);
+    client.must(client.setWatches(List.of(), List.of("/x"), List.of()));
+
+    assertThat(client.events()).containsExactly("CREATED /x");
+  }
+
+  @Test
+  void aSessionWhoseOnlyWatchHasLongBeenSpentUnheardExpires() {
+    owner.outcomes(exists("/x", true));
+    owner.stopReading();
+    old.connect(0).must(create("/x", PERSISTENT), Client.delete("/x"));
+    old.runFor(Duration.ofSeconds(200));
+    move();
+
+    Client client = resumed();
+    client.connect(1);
+    int list = client.send(client.setWatches(List.of(), List.of("/x"), List.of()));
+    rig.await(() -> client.hasReply(list) || !client.isConnected());
+
+    assertThat(client.connect(0)).isFalse();
+  }
+
+  @Test
+  void aWatchThatWasSetAgainGetsNoOldEventAndOutlivesASibling() {
+    owner.outcomes(exists("/x", true));
+    old.connect(0).must(create("/x", PERSISTENT), Client.delete("/x"));
+    owner.outcomes(exists("/x", true));
+    move();
+    rig.connect(0).must(create("/sibling", PERSISTENT), Client.delete("/sibling"));
+
+    Client client = resumed();
+    client.connect(1);
+    client.must(client.setWatches(List.of(), List.of("/x"), List.of()), exists("/", false));
+
+    assertThat(client.events()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatWasLeftBehindExpiresOnlyIfItsNodeMayHaveComeAndGone(boolean has) {
+    old.connect(0).outcomes(Client.times(16_000, i -> exists("/a" + i, true)));
+    owner.outcomes(create("/z", PERSISTENT), exists("/z/x", true));
+    move();
+    Client other = rig.connect(0);
+    String path = has ? "/z/x" : "/elsewhere";
+    other.must(create(path, PERSISTENT), Client.delete(path));
+
+    Client client = resumed();
+    for (int i = 0; i < 2 && client.connect(1); i++) {
+      int list = client.send(client.setWatches(List.of(), List.of("/z/x"), List.of()));
+      rig.await(() -> client.hasReply(list) || !client.isConnected());
+      assertThat(client.hasReply(list)).isEqualTo(!has);
+      client.cut();
+      other.must(create("/z/sibling", PERSISTENT), Client.delete("/z/sibling"));
+    }
+
+    assertThat(client.connect(0)).isEqualTo(!has);
   }
 
   private void assertHearsOfANodeThatCameAndWent(Runnable load) {
@@ -269,6 +347,9 @@ class LoadedWatchTest {
     old.server(0).kill();
     Copy copy = new Copy(old).finish();
     Inventory inventory = copy.inventory();
+    Ancestry first = Ancestry.first(inventory.zxid(), Ancestry.FIRST_RELEASE);
+    inventory.noteAncestry(
+        Leap.NONE.branch(first, inventory.zxid(), Ancestry.Cause.MOVE, Ancestry.FIRST_RELEASE));
     inventory.noteListeners(
         Listeners.in(ChangeStreamTest.blockingStore(old, old.clientLoop), copy.zxid.join()));
     Copy.Loading loading = copy.beginToLoad(rig, inventory);

@@ -1,5 +1,6 @@
 package io.signalbox.server.schema;
 
+import java.util.Optional;
 import static io.signalbox.server.schema.Keyspace.CHILDREN_CREATED;
 import static io.signalbox.server.schema.Keyspace.CHILDREN_DELETED;
 import static io.signalbox.server.schema.Keyspace.CHILDREN_RESERVED;
@@ -117,6 +118,12 @@ public final class Nodes {
    */
   public RangeRead<byte[]> bigData(String path, Content content) {
     return new RangeRead<>(chunks(path), Chunks.count(content.length()), Chunks::join);
+  }
+
+  /** Absent unless the node is stored. It reads none of its data. */
+  public RangeRead<Optional<Long>> czxid(String path) {
+    return new RangeRead<>(
+        owner(path).range(), 1, rows -> rows.stream().findAny().map(it -> decodeIdentity(it).czxid()));
   }
 
   /** The session that owns a node, or zero. It reads none of its data. */

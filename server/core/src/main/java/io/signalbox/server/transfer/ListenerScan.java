@@ -1,5 +1,9 @@
 package io.signalbox.server.transfer;
 
+import io.signalbox.protocol.EventType;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.server.schema.Change;
@@ -53,6 +57,12 @@ final class ListenerScan {
   /** So many of those fit in any transaction, and a session may have several such parts. */
   private static final int WATCHES_A_PART = 100;
 
+  /** The events that such a part may have, since each becomes a row. */
+  private static final int PART_EVENT_BYTES = 16 * 1024;
+
+  /** The search for the events of one-shot watches passes over no more of others than these. */
+  private static final int MAX_PASSED_OVER = 50_000;
+
   private static final int FIRST_PAGE_ROWS = 2;
   private static final int PAGE_ROWS = 512;
 
@@ -79,7 +89,13 @@ final class ListenerScan {
 
   private final Map<Long, Start> starts = new HashMap<>();
   private final Map<Long, Events> logs = new HashMap<>();
-  private final Map<Long, List<Watch>> onMissingNodes = new TreeMap<>();
+  private final Map<Long, Set<Watch>> oneShotsBySession = new TreeMap<>();
+  private final Map<Long, Events> oneShotLogs = new HashMap<>();
+
+  /** Of the nodes of those one-shot watches. A missing node has none. */
+  private final Map<String, Long> czxids = new HashMap<>();
+
+  private int passedOver;
   private int shareBytes;
 
   ListenerScan(BlockingStore store, long zxid) {
@@ -90,18 +106,20 @@ final class ListenerScan {
 
   Listeners run() {
     findSubscribers(null);
-    findWatchesOnMissingNodes();
+    findOneShots();
     reads.finish();
     shareBytes = Math.min(MAX_SESSION_BYTES, MAX_BYTES / Math.max(1, watchesBySession.size()));
     watchesBySession.values().removeIf(it -> it.size() > MAX_SESSION_WATCHES);
     watchesBySession.forEach(this::readLogs);
+    oneShotsBySession.forEach(this::readSavedEvents);
     reads.finish();
+    oneShotsBySession.forEach(this::keepThoseThatAwaitACreation);
     readHistories();
     reads.finish();
     Map<Long, Listener> all = new TreeMap<>();
-    watchesBySession.forEach((session, watches) -> all.put(session, listener(session, watches)));
+    watchesBySession.forEach((session, watches) -> all.put(session, listener(session, watches, requireNonNull(logs.remove(session)))));
     all.values().removeIf(it -> it.sizeBytes() > shareBytes);
-    return new Listeners(withWatchesOnMissingNodes(all));
+    return new Listeners(withOneShots(all));
   }
 
   private void findSubscribers(@Nullable Registration last) {
@@ -133,35 +151,83 @@ final class ListenerScan {
   }
 
   /** A node shows what any other one-shot watch has missed, but not that it came and went. */
-  private void findWatchesOnMissingNodes() {
+  private void findOneShots() {
     reads.add(
         MAX_DATA_WATCHES,
         view -> view.get(tables.watchTables().firstSubscribersToData(MAX_DATA_WATCHES)),
-        found -> found.forEach(this::noteIfMissing));
+        found -> found.forEach(this::noteOneShot));
   }
 
-  private void noteIfMissing(String path, List<Long> sessions) {
-    var firstRow = new RangeRead<>(tables.nodes().node(path).range(), 1, List::isEmpty);
+  private void noteOneShot(String path, List<Long> sessions) {
+    for (long session : sessions) {
+      oneShotsBySession.computeIfAbsent(session, _ -> new LinkedHashSet<>()).add(Watch.data(path));
+    }
     reads.add(
         FIRST_PAGE_ROWS,
-        view -> view.get(firstRow),
-        isMissing -> {
-          for (long session : isMissing ? sessions : List.<Long>of()) {
-            onMissingNodes.computeIfAbsent(session, _ -> new ArrayList<>()).add(Watch.data(path));
-          }
-        });
+        view -> view.get(tables.nodes().czxid(path)),
+        czxid -> czxid.ifPresent(it -> czxids.put(path, it)));
   }
 
-  /** They get only the room that is left, since no session depends on them. */
-  private List<Listener> withWatchesOnMissingNodes(Map<Long, Listener> listeners) {
+  /** The subscription of a watch that has fired may be gone, while its event is still kept. */
+  private void readSavedEvents(long session, Set<Watch> watches) {
+    Events events = new Events(this::oneShotShareBytes);
+    oneShotLogs.put(session, events);
+    readStart(session);
+    Log saved =
+        (after, through, rows, view) -> {
+          List<Change> page = view.get(tables.unconfirmed().after(session, after, rows));
+          List<Change> changes = page.stream().filter(it -> it.zxid() <= through).toList();
+          return new LogPage(changes, changes.size() == rows, 2 * rows, 0);
+        };
+    Consumer<Change> found =
+        change -> {
+          events.add(change);
+          if (change.type() == EventType.CREATED) {
+            watches.add(Watch.data(change.path()));
+            czxids.remove(change.path());
+          }
+        };
+    new Reading(saved, found, events).begin(0, zxid);
+  }
+
+  private void keepThoseThatAwaitACreation(long session, Set<Watch> watches) {
+    long received = requireNonNull(starts.get(session)).received;
+    watches.removeIf(it -> czxids.getOrDefault(it.path(), Long.MAX_VALUE) <= received);
+    watches.forEach(it -> histories.putIfAbsent(it, new Events(() -> PART_EVENT_BYTES)));
+    Events events = requireNonNull(oneShotLogs.get(session));
+    Consumer<Change> found =
+        change -> {
+          if (change.watches().stream().anyMatch(watches::contains)) {
+            events.add(change);
+          } else if (++passedOver > MAX_PASSED_OVER) {
+            events.dropThrough(zxid);
+          }
+        };
+    if (!watches.isEmpty()) {
+      new Reading(logOf(session), found, events).begin(0, zxid);
+    }
+  }
+
+  private long oneShotShareBytes() {
+    return (long) BEST_RATIO * Math.min(MAX_SESSION_BYTES, MAX_BYTES / oneShotsBySession.size());
+  }
+
+  /** They get only the room that is left, since few sessions depend on them. */
+  private List<Listener> withOneShots(Map<Long, Listener> listeners) {
     List<Listener> all = new ArrayList<>(listeners.values());
     int roomBytes = MAX_BYTES - all.stream().mapToInt(Listener::sizeBytes).sum();
-    for (Map.Entry<Long, List<Watch>> each : onMissingNodes.entrySet()) {
-      long session = each.getKey();
-      long mustHaveSeen = listeners.get(session) instanceof Listener it ? it.mustHaveSeen() : 0;
+    for (Map.Entry<Long, Set<Watch>> each : oneShotsBySession.entrySet()) {
+      Events log = requireNonNull(oneShotLogs.remove(each.getKey()));
+      Map<Watch, List<Change>> logged = new HashMap<>();
+      for (Change change : log.kept) {
+        change.watches().forEach(it -> logged.computeIfAbsent(it, _ -> new ArrayList<>()).add(change));
+      }
       for (List<Watch> watches :
           each.getValue().stream().gather(Gatherers.windowFixed(WATCHES_A_PART)).toList()) {
-        var part = new Listener(session, watches, mustHaveSeen, List.of());
+        Events events = new Events(() -> PART_EVENT_BYTES);
+        events.dropThrough(log.droppedThrough);
+        watches.forEach(it -> logged.getOrDefault(it, List.of()).forEach(events::add));
+        Listener part = listener(each.getKey(), watches, events);
         if (part.sizeBytes() <= roomBytes) {
           roomBytes -= part.sizeBytes();
           all.add(part);
@@ -169,6 +235,15 @@ final class ListenerScan {
       }
     }
     return all;
+  }
+
+  private void readStart(long session) {
+    reads.add(4, view -> start(session, view), start -> starts.put(session, start));
+  }
+
+  private Log logOf(long session) {
+    return (after, through, rows, view) ->
+        view.get(tables.watchTables().log(session, after, through, rows));
   }
 
   private void readLogs(long session, Set<Watch> watches) {
@@ -180,24 +255,23 @@ final class ListenerScan {
             events.add(change);
           }
         };
-    reads.add(4, view -> start(session, view), start -> starts.put(session, start));
+    readStart(session);
     Log folded =
         (after, through, rows, view) ->
             view.get(tables.unconfirmed().folded(session, after, through, rows));
-    Log log =
-        (after, through, rows, view) ->
-            view.get(tables.watchTables().log(session, after, through, rows));
     new Reading(folded, found, events).begin(0, zxid);
-    new Reading(log, found, events).begin(0, zxid);
+    new Reading(logOf(session), found, events).begin(0, zxid);
   }
 
   private void readHistories() {
     Map<Watch, Long> received = new LinkedHashMap<>();
-    watchesBySession.forEach(
+    BiConsumer<Long, Set<Watch>> note =
         (session, watches) -> {
           long had = requireNonNull(starts.get(session)).received;
           watches.forEach(watch -> received.merge(watch, had, Math::min));
-        });
+        };
+    watchesBySession.forEach(note);
+    oneShotsBySession.forEach(note);
     received.forEach(
         (watch, had) -> {
           Events events = requireNonNull(histories.get(watch));
@@ -308,9 +382,8 @@ final class ListenerScan {
     return new Start(received, Math.max(lost, sharedTrimmed > received ? sharedTrimmed : 0));
   }
 
-  private Listener listener(long session, Set<Watch> watches) {
+  private Listener listener(long session, Collection<Watch> watches, Events events) {
     Start start = requireNonNull(starts.get(session));
-    Events events = requireNonNull(logs.remove(session));
     events.dropThrough(start.lost);
     for (Watch watch : watches) {
       Events history = requireNonNull(histories.get(watch));
@@ -330,8 +403,17 @@ final class ListenerScan {
   /** The newest of some events, with no gap. */
   private final class Events {
     private final NavigableSet<Change> kept = new TreeSet<>();
+    private final LongSupplier maxPlainBytes;
     private long plainBytes;
     private long droppedThrough;
+
+    Events() {
+      this.maxPlainBytes = () -> (long) BEST_RATIO * shareBytes;
+    }
+
+    Events(LongSupplier maxPlainBytes) {
+      this.maxPlainBytes = maxPlainBytes;
+    }
 
     /** A long ACL is not copied for each session, so its change counts as lost. */
     void add(Change change) {
@@ -339,7 +421,7 @@ final class ListenerScan {
         dropThrough(change.zxid());
       } else if (change.zxid() > droppedThrough && kept.add(change)) {
         plainBytes += LogPack.plainBytes(change);
-        shrinkTo((long) BEST_RATIO * shareBytes);
+        shrinkTo(maxPlainBytes.getAsLong());
       }
     }
 

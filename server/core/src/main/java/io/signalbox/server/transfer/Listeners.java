@@ -1,5 +1,7 @@
 package io.signalbox.server.transfer;
 
+import io.signalbox.server.schema.Change;
+import io.signalbox.server.schema.WatchTables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.server.schema.LogPack;
@@ -17,13 +19,13 @@ import java.util.stream.Stream;
 /**
  * The sessions' persistent watches and their unconfirmed events, which a planned move or promotion
  * takes along. The tree cannot stand in for those, so without them a listener whose nodes have
- * changed expires. Some one-shot watches on missing nodes go with them.
+ * changed expires. Some one-shot watches that may await a creation go with them.
  */
 public record Listeners(List<Listener> all) {
   public static final Listeners NONE = new Listeners(List.of());
 
   /**
-   * One session.
+   * A session's persistent watches, or some of its one-shot ones.
    *
    * @param mustHaveSeen its events through this zxid are not among the packs
    */
@@ -41,20 +43,32 @@ public record Listeners(List<Listener> all) {
     /** About what it takes in a transaction. */
     public int weightBytes() {
       return sizeBytes()
+          + savedEvents().mapToInt(WatchTables::loggedBytes).sum()
           + watches.stream().mapToInt(it -> TreeTransaction.weightBytes(it.path())).sum();
+    }
+
+    private boolean isPersistent() {
+      return watches.stream().anyMatch(Watch::isPersistent);
+    }
+
+    private Stream<Change> savedEvents() {
+      return isPersistent() ? Stream.empty() : packs.stream().flatMap(it -> it.changes().stream());
     }
 
     /** Leaves it as if its log had been folded through the zxid that the load shows. */
     public void write(long loadedZxid, Tables tables, TransactionBuilder into) {
       for (Watch watch : watches) {
-        tables.watchTables().subscribeLoaded(session, watch, into);
+        tables.watchTables().subscribeLoaded(session, watch, watch.isPersistent() ? 0 : mustHaveSeen, into);
         if (watch.isPersistent()) {
           tables.registrations().register(watch, into);
         }
       }
       tables.watchTables().trim(session, loadedZxid, into);
-      tables.unconfirmed().noteShed(session, mustHaveSeen, into);
-      packs.forEach(pack -> tables.unconfirmed().keepFolded(session, pack, into));
+      savedEvents().forEach(it -> tables.unconfirmed().keep(session, it, into));
+      if (isPersistent()) {
+        tables.unconfirmed().noteShed(session, mustHaveSeen, into);
+        packs.forEach(pack -> tables.unconfirmed().keepFolded(session, pack, into));
+      }
     }
   }
 

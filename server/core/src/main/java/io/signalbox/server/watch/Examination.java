@@ -242,11 +242,12 @@ final class Examination {
     hasReadNodes |= findings.nodesRead > 0;
     sinceZxid = Math.min(sinceZxid, version);
     for (Change evident : findings.evident) {
-      LocalSubscription local = localOf(listed.get(examined++));
+      Listed named = listed.get(examined++);
+      LocalSubscription local = localOf(named);
       long since = evident == null ? sinceZxid : Math.min(sinceZxid, evident.zxid() - 1);
       boolean restored = local.isRestoredSince(sinceZxid);
       if (watches.armListed(local, since, version)) {
-        gaps.consider(local);
+        gaps.consider(local, named.wasMissing() && evident == null);
         if (evident != null) {
           watches.add(evident);
         }

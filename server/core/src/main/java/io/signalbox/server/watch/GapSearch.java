@@ -1,5 +1,6 @@
 package io.signalbox.server.watch;
 
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.protocol.EventType;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.Node;
@@ -19,6 +20,9 @@ import java.util.function.Consumer;
  * Looks in the tree for a change that a listed persistent watch is owed, from before its changes
  * were logged. An import or a restore brings no subscriptions. The nodes show that there was such a
  * change, but not each one, nor the names of those that are gone.
+ *
+ * <p>A planned move or promotion may also leave a one-shot watch on a missing node behind. Then it
+ * looks for a sign that the node came and went.
  *
  * <p>It goes depth first, a {@linkplain PageSize page} at a time, and ends at the first.
  */
@@ -44,8 +48,8 @@ final class GapSearch {
   }
 
   /** Takes a listed watch that this connection has yet to arm. */
-  void consider(LocalSubscription local) {
-    if (local.watch.isPersistent()
+  void consider(LocalSubscription local, boolean isStillMissing) {
+    if ((local.watch.isPersistent() || isStillMissing)
         && local.watch.canFire()
         && sinceZxid > 0
         && local.loggedFrom > sinceZxid) {
@@ -91,6 +95,10 @@ final class GapSearch {
     boolean hasGap = false;
     for (Visit visit : visits) {
       Node node = view.node(visit.path);
+      if (!visit.local.watch.isPersistent()) {
+        hasGap |= !node.exists() && mayHaveComeAndGoneInAMove(visit, view);
+        continue;
+      }
       hasGap |=
           isUnlogged(nearestPzxid(visit.path, view), visit)
               || (node.exists()
@@ -107,6 +115,18 @@ final class GapSearch {
       }
     }
     return new Findings(visits.size(), further, hasGap);
+  }
+
+  private boolean mayHaveComeAndGoneInAMove(Visit visit, ReadView view) {
+    long movedZxid =
+        view.get(Ancestry.stored()).stream()
+            .flatMap(it -> it.forks().stream())
+            .filter(it -> it.cause() != Ancestry.Cause.LOSS)
+            .mapToLong(Ancestry.Fork::lastZxid)
+            .reduce(0, Math::max);
+    long pzxid = sinceZxid <= movedZxid ? nearestPzxid(visit.path, view) : 0;
+    // One that was subscribed to after the move was searched for then.
+    return visit.local.loggedFrom <= movedZxid ? pzxid > sinceZxid : isUnlogged(pzxid, visit);
   }
 
   /** A node that came and went has left a trace only in the list of an ancestor's children. */
