@@ -12,4 +12,4 @@
 
 **What is left.** A session with one-shot watches is still hung up on in those milliseconds. It keeps its session and its events.
 
-**Test.** `ShortConnectionsTest.anIdleSessionIsNotTakenToHaveLostTheEventsOfAWatchThatItRemoved` failed without it, but meets that moment only by chance.
+**Test.** `CompactedResumptionTest` compacts the log at each half of a read's time through a resumption. `ShortConnectionsTest` had met that moment only by chance.

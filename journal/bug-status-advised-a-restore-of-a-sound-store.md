@@ -8,4 +8,4 @@
 
 **Fix.** The advice is left out while the store's health is unknown, or a silent node is heard by its peers. That costs nothing.
 
-**Test.** None: it was not reproduced, and the fix is by reading.
+**Test.** `RestoreAdviceTest`, on made-up reports. It was not reproduced on real processes.
