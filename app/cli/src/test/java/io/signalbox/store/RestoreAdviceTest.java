@@ -51,7 +51,17 @@ class RestoreAdviceTest {
     var data = new Report.Data("", 0, 0, 0, 0, 0, false, false, List.of(), List.of());
     Report report =
         new Report(
-            1, members.getFirst(), Release.CURRENT, 0, 0, layout.epoch(), "", hears, 0, order, data);
+            1,
+            members.getFirst(),
+            Release.CURRENT,
+            0,
+            0,
+            layout.epoch(),
+            "",
+            hears,
+            0,
+            order,
+            data);
     return StoreSummary.of(
             new StoreStatus(1, Optional.of(layout), List.of(), List.of(report), List.of(), unheard))
         .text();

@@ -1,7 +1,5 @@
 package io.signalbox.server;
 
-import java.util.Optional;
-import io.signalbox.server.quota.ArchiveBacklog;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.container;
@@ -13,12 +11,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.archive.When;
+import io.signalbox.server.quota.ArchiveBacklog;
 import io.signalbox.server.schema.ChangeStream;
 import io.signalbox.wireclient.Op;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -118,7 +118,8 @@ class ArchiveBacklogTest {
 
   private Optional<String> warning() {
     return ArchiveBacklog.warning(
-        archiving.store.look(view -> view.tables().stream().readers(view)), archiving.clock.millis());
+        archiving.store.look(view -> view.tables().stream().readers(view)),
+        archiving.clock.millis());
   }
 
   @Test

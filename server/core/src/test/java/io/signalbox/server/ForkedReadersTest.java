@@ -1,10 +1,5 @@
 package io.signalbox.server;
 
-import io.signalbox.server.schema.Author;
-import io.signalbox.server.archive.Archive;
-import io.signalbox.server.archive.PastTree;
-import org.assertj.core.api.Assertions;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.SEQUENTIAL;
@@ -15,10 +10,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
+import io.signalbox.server.archive.Archive;
 import io.signalbox.server.archive.Deletions;
+import io.signalbox.server.archive.PastTree;
 import io.signalbox.server.archive.Undo;
 import io.signalbox.server.archive.When;
 import io.signalbox.server.schema.Ancestry;
+import io.signalbox.server.schema.Author;
 import io.signalbox.server.schema.Failover;
 import io.signalbox.server.standby.Standby;
 import io.signalbox.server.transfer.BlockingStore;
@@ -34,10 +32,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The standby and the archiver notice wherever their store's history forks. */
 class ForkedReadersTest {
@@ -170,7 +171,8 @@ class ForkedReadersTest {
         .isEqualTo(regions.far().look(Ancestry::in).orElseThrow());
     var choice = new Deletions.Choice(Set.of(later.session), Optional.empty());
     var request = new Undo.Request("/kept", "/kept", zxid, choice, false, false);
-    new Undo(archiving.store, archive, request, archiving.clock).run(new Author(Author.Kind.RESTORE, 0, "root", "host"), _ -> {});
+    new Undo(archiving.store, archive, request, archiving.clock)
+        .run(new Author(Author.Kind.RESTORE, 0, "root", "host"), _ -> {});
     later.must(Client.exists(job.path(), false));
     assertThat(later.call(create("/kept/", SEQUENTIAL)).path()).isGreaterThan(job.path());
   }
@@ -212,6 +214,30 @@ class ForkedReadersTest {
 
   @Test
   void afterAPlannedMoveBothEndWithTheOldStoreAndGoOnWithTheNew() throws IOException {
+    Rig moved = move();
+    long lock = moved.connect(0).call(create("/lock", EPHEMERAL)).zxid();
+    regions.far().skipPast(lock);
+    assertThat(archiving.step()).isTrue();
+
+    assertThatThrownBy(() -> archiving.archive().zxidOf(When.zxid(lock)))
+        .hasMessageContaining("after the archive's end");
+    assertThatThrownBy(regions::promote).hasMessageContaining("planned move");
+    Archiving there = archiving.movedTo(moved).start().awaitBase();
+    assertThatThrownBy(() -> there.archive().zxidOf(When.zxid(lock))).hasMessageContaining("gap");
+    new Regions(moved, regions.second).start().outlast(ofSeconds(5));
+    assertThat(Regions.tree(regions.second)).isEqualTo(Regions.tree(moved));
+  }
+
+  @Test
+  @ExpectedToFail(value = "A move takes no cursor along", withExceptions = AssertionError.class)
+  void theArchiveGetsTheChangesBetweenAMoveAndItsArchiversStart() throws IOException {
+    Rig moved = move();
+    moved.connect(0).must(create("/later", PERSISTENT));
+
+    assertThat(pathsIn(archiving.movedTo(moved).start().awaitBase())).contains("/later");
+  }
+
+  private Rig move() {
     rig.server(0).kill();
     rig.server(1).kill();
     rig.commit(into -> Failover.stopForMove(1, into));
@@ -225,17 +251,7 @@ class ForkedReadersTest {
             regions.clock.instant()));
     Rig moved = rig.neighbour();
     rig.await(copy.beginToLoad(moved, inventory).outcome::isDone);
-    long lock = moved.connect(0).call(create("/lock", EPHEMERAL)).zxid();
-    regions.far().skipPast(lock);
-    assertThat(archiving.step()).isTrue();
-
-    assertThatThrownBy(() -> archiving.archive().zxidOf(When.zxid(lock)))
-        .hasMessageContaining("after the archive's end");
-    assertThatThrownBy(regions::promote).hasMessageContaining("planned move");
-    Archiving there = archiving.movedTo(moved).start().awaitBase();
-    assertThatThrownBy(() -> there.archive().zxidOf(When.zxid(lock))).hasMessageContaining("gap");
-    new Regions(moved, regions.second).start().outlast(ofSeconds(5));
-    assertThat(Regions.tree(regions.second)).isEqualTo(Regions.tree(moved));
+    return moved;
   }
 
   private void catchUp() throws IOException {

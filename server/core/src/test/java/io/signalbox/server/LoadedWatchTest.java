@@ -1,14 +1,14 @@
 package io.signalbox.server;
 
-import io.signalbox.server.schema.Ancestry;
-import io.signalbox.server.transfer.Leap;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.create;
 import static io.signalbox.server.Client.exists;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.protocol.OpCode;
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.transfer.Inventory;
+import io.signalbox.server.transfer.Leap;
 import io.signalbox.server.transfer.Listeners;
 import io.signalbox.wireclient.Op;
 import java.math.BigInteger;
@@ -106,7 +106,15 @@ class LoadedWatchTest {
 
   /** After 200 s the event is saved. With nine others it is in the shared feed. */
   @ParameterizedTest
-  @CsvSource({"0,1,true", "9,1,true", "0,200,true", "9,200,true", "9,1,false", "0,200,false", "9,200,false"})
+  @CsvSource({
+    "0,1,true",
+    "9,1,true",
+    "0,200,true",
+    "9,200,true",
+    "9,1,false",
+    "0,200,false",
+    "9,200,false"
+  })
   void orWhoseEventWasSentAndNotRead(int others, int seconds, boolean goesBefore) {
     for (int i = 0; i < others; i++) {
       old.connect(0).outcomes(exists("/x", true));

@@ -134,7 +134,9 @@ public final class Archive {
       for (int i = 0; i < starts.size() && !through.isBefore(starts.get(i)); i++) {
         Moment next = i + 1 < starts.size() ? starts.get(i + 1) : endOf(run);
         // An empty segment at a fork may have given its name to the next run's first.
-        if (next.zxid() > starts.get(i).zxid() && after.isBefore(next) && !through.equals(When.zxid(starts.get(i).zxid()))) {
+        if (next.zxid() > starts.get(i).zxid()
+            && after.isBefore(next)
+            && !through.equals(When.zxid(starts.get(i).zxid()))) {
           Segment segment = Segment.open(folder, starts.get(i));
           if (segment.end().zxid() < next.zxid()) {
             throw folder.damage(Segment.nameOf(segment.start()), "it is an older, shorter copy");
@@ -167,7 +169,8 @@ public final class Archive {
       throw new TransferFailure(
           "the archive cannot show %s: the base that was begun at %s is not complete"
               .formatted(when, run.start()));
-    } else if (when.isBefore(run.start()) || (zxid < run.bases().getFirst().zxid() && !followsFromEarlierBase(run))) {
+    } else if (when.isBefore(run.start())
+        || (zxid < run.bases().getFirst().zxid() && !followsFromEarlierBase(run))) {
       throw new TransferFailure(
           "%s is too early: the archive's first base%s is of %s"
               .formatted(

@@ -32,7 +32,9 @@ public enum ArchiveBacklog {
     long limit =
         readers.of(ChangeStream.Role.ARCHIVER).map(ChangeStream.Cursor::maxBacklogBytes).orElse(0L);
     if (bytes > limit) {
-      return bytes - limit > limit ? PAST_TWICE_THE_LIMIT : bytes - limit > limit / 2 ? FAR_PAST_LIMIT : PAST_LIMIT;
+      return bytes - limit > limit
+          ? PAST_TWICE_THE_LIMIT
+          : bytes - limit > limit / 2 ? FAR_PAST_LIMIT : PAST_LIMIT;
     }
     return bytes > NEGLIGIBLE_BYTES ? WITHIN_LIMIT : NEGLIGIBLE;
   }
@@ -41,7 +43,11 @@ public enum ArchiveBacklog {
   public static Optional<String> warning(ChangeStream.Readers readers, long nowMillis) {
     return readers
         .of(ChangeStream.Role.ARCHIVER)
-        .filter(it -> !it.isDropped() && !of(readers).isFull() && nowMillis - it.millis() > MAX_LAG_MILLIS)
+        .filter(
+            it ->
+                !it.isDropped()
+                    && !of(readers).isFull()
+                    && nowMillis - it.millis() > MAX_LAG_MILLIS)
         .map(
             it ->
                 ("The archive is %,d s BEHIND, since its archiver is down or too slow. Its backlog has %,d MB,"
@@ -62,8 +68,10 @@ public enum ArchiveBacklog {
         ? Optional.of(
             "The archive's backlog is FULL, since its archiver is down or too slow. So that no history is lost, "
                 + switch (this) {
-                  case PAST_LIMIT -> "most creates and sets get SYSTEMERROR, while locks go on as long as the store has room.";
-                  case FAR_PAST_LIMIT -> "most creates and sets get SYSTEMERROR, and so may the parents of new locks, while other locks go on.";
+                  case PAST_LIMIT ->
+                      "most creates and sets get SYSTEMERROR, while locks go on as long as the store has room.";
+                  case FAR_PAST_LIMIT ->
+                      "most creates and sets get SYSTEMERROR, and so may the parents of new locks, while other locks go on.";
                   default -> "creates and sets get SYSTEMERROR, and so do new locks.";
                 }
                 + " Start 'signalbox archive' again, or give the backlog up with 'signalbox archive --off'.")

@@ -219,7 +219,8 @@ public final class Reserve {
       return switch (purse) {
         case ACLS, QUOTAS -> true;
         case CONTAINERS -> !isInGrower(path) || growers.contains(Paths.ROOT);
-        case EMPTY_NODES -> (!growers.isEmpty() || backlog != ArchiveBacklog.NEGLIGIBLE) && !isInGrower(path);
+        case EMPTY_NODES ->
+            (!growers.isEmpty() || backlog != ArchiveBacklog.NEGLIGIBLE) && !isInGrower(path);
         case ORDINARY -> !growers.isEmpty() && !isInGrower(path) && !isLastResort;
       };
     }

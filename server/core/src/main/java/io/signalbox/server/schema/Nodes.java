@@ -1,6 +1,5 @@
 package io.signalbox.server.schema;
 
-import java.util.Optional;
 import static io.signalbox.server.schema.Keyspace.CHILDREN_CREATED;
 import static io.signalbox.server.schema.Keyspace.CHILDREN_DELETED;
 import static io.signalbox.server.schema.Keyspace.CHILDREN_RESERVED;
@@ -29,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The tree in the store: nodes, each one's list of children, and each session's ephemerals. */
 public final class Nodes {
@@ -123,7 +123,9 @@ public final class Nodes {
   /** Absent unless the node is stored. It reads none of its data. */
   public RangeRead<Optional<Long>> czxid(String path) {
     return new RangeRead<>(
-        owner(path).range(), 1, rows -> rows.stream().findAny().map(it -> decodeIdentity(it).czxid()));
+        owner(path).range(),
+        1,
+        rows -> rows.stream().findAny().map(it -> decodeIdentity(it).czxid()));
   }
 
   /** The session that owns a node, or zero. It reads none of its data. */

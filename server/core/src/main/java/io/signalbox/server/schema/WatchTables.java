@@ -69,8 +69,11 @@ public final class WatchTables {
     keyUnderParent(session, watch).ifPresent(key -> into.add(new Mutation.Set(key, PRESENT)));
   }
 
-  /** For a watch that a load brings. Its versionstamp is zero, or that of a change that it lacks. */
-  public void subscribeLoaded(long session, Watch watch, long versionstamp, TransactionBuilder into) {
+  /**
+   * For a watch that a load brings. Its versionstamp is zero, or that of a change that it lacks.
+   */
+  public void subscribeLoaded(
+      long session, Watch watch, long versionstamp, TransactionBuilder into) {
     redirect(new Subscriber(session, 0), watch, into);
     into.add(versionstamps.set(keyUnderSession(session, watch), versionstamp, PRESENT));
     listUnderParent(session, watch, into);

@@ -1,11 +1,8 @@
 package io.signalbox.server.transfer;
 
-import io.signalbox.protocol.EventType;
-import java.util.Collection;
-import java.util.function.BiConsumer;
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
+import io.signalbox.protocol.EventType;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.ChangeFeeds;
 import io.signalbox.server.schema.ExpiryIndex.Heartbeat;
@@ -13,7 +10,6 @@ import io.signalbox.server.schema.LogPack;
 import io.signalbox.server.schema.LogPosition;
 import io.signalbox.server.schema.LongAcls;
 import io.signalbox.server.schema.PersistentWatchRegistry.Registration;
-import io.signalbox.server.schema.RangeRead;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.Watch;
@@ -21,6 +17,7 @@ import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.schema.WatchTables.LogPage;
 import io.signalbox.server.transfer.Listeners.Listener;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,7 +28,9 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +116,9 @@ final class ListenerScan {
     readHistories();
     reads.finish();
     Map<Long, Listener> all = new TreeMap<>();
-    watchesBySession.forEach((session, watches) -> all.put(session, listener(session, watches, requireNonNull(logs.remove(session)))));
+    watchesBySession.forEach(
+        (session, watches) ->
+            all.put(session, listener(session, watches, requireNonNull(logs.remove(session)))));
     all.values().removeIf(it -> it.sizeBytes() > shareBytes);
     return new Listeners(withOneShots(all));
   }
@@ -220,7 +221,9 @@ final class ListenerScan {
       Events log = requireNonNull(oneShotLogs.remove(each.getKey()));
       Map<Watch, List<Change>> logged = new HashMap<>();
       for (Change change : log.kept) {
-        change.watches().forEach(it -> logged.computeIfAbsent(it, _ -> new ArrayList<>()).add(change));
+        change
+            .watches()
+            .forEach(it -> logged.computeIfAbsent(it, _ -> new ArrayList<>()).add(change));
       }
       for (List<Watch> watches :
           each.getValue().stream().gather(Gatherers.windowFixed(WATCHES_A_PART)).toList()) {

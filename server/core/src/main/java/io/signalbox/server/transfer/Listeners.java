@@ -1,14 +1,14 @@
 package io.signalbox.server.transfer;
 
-import io.signalbox.server.schema.Change;
-import io.signalbox.server.schema.WatchTables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.LogPack;
 import io.signalbox.server.schema.Paths;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.TransactionBuilder;
 import io.signalbox.server.schema.Watch;
+import io.signalbox.server.schema.WatchTables;
 import io.signalbox.server.tree.TreeTransaction;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -58,7 +58,9 @@ public record Listeners(List<Listener> all) {
     /** Leaves it as if its log had been folded through the zxid that the load shows. */
     public void write(long loadedZxid, Tables tables, TransactionBuilder into) {
       for (Watch watch : watches) {
-        tables.watchTables().subscribeLoaded(session, watch, watch.isPersistent() ? 0 : mustHaveSeen, into);
+        tables
+            .watchTables()
+            .subscribeLoaded(session, watch, watch.isPersistent() ? 0 : mustHaveSeen, into);
         if (watch.isPersistent()) {
           tables.registrations().register(watch, into);
         }

@@ -1,7 +1,7 @@
 package io.signalbox.server.watch;
 
-import io.signalbox.server.schema.Ancestry;
 import io.signalbox.protocol.EventType;
+import io.signalbox.server.schema.Ancestry;
 import io.signalbox.server.schema.Change;
 import io.signalbox.server.schema.Node;
 import io.signalbox.server.schema.Paths;
