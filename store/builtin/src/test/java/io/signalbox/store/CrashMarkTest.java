@@ -187,9 +187,6 @@ class CrashMarkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each takes what its mark has beyond its peers' logs for uncommitted",
-      withExceptions = AssertionError.class)
   void nodesThatAreAllOnOldDisksReportALoss() {
     var disks = Stream.of(cluster.disks).limit(3).map(SimulatedDisk::copy).toList();
     story.write(10);

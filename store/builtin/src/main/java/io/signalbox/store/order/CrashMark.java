@@ -4,6 +4,7 @@ import io.signalbox.runtime.Mark;
 import io.signalbox.store.protocol.Incarnation;
 import io.signalbox.store.protocol.Position;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -32,7 +33,7 @@ final class CrashMark {
 
   /** The number that was left for an heir, unless the recovered log lacks something. */
   long heirsNumber() {
-    Position synced = new Position((int) mark.get(SYNCED_TERM), mark.get(SYNCED_ROUND));
+    Position synced = synced();
     boolean isCurrent =
         log.isWhole()
             && log.term() >= mark.get(TERM)
@@ -42,12 +43,18 @@ final class CrashMark {
   }
 
   /**
-   * Whether the recovered log is an earlier state of one that a process on this machine had. A copy
-   * that the machine knows nothing of is taken for one.
+   * How far the log may once have reached, if it may be an earlier state of one that a process had.
+   * A copy that the machine knows nothing of is taken for one.
    */
-  boolean showsOldDisk() {
-    long known = mark.get(SYNCED_ROUND);
-    return log.last().round() > 0 && (known == 0 ? mark.isDiskACopy() : log.last().round() < known);
+  Optional<Position> lostReach() {
+    Position reach =
+        synced().round() == 0 && mark.isDiskACopy() ? OldDisks.UNKNOWN_REACH : synced();
+    return Optional.of(reach)
+        .filter(it -> log.last().round() > 0 && OldDisks.fallsShort(log.last(), it));
+  }
+
+  private Position synced() {
+    return new Position((int) mark.get(SYNCED_TERM), mark.get(SYNCED_ROUND));
   }
 
   List<Incarnation> known() {

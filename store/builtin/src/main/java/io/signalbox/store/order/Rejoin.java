@@ -1,5 +1,6 @@
 package io.signalbox.store.order;
 
+import io.signalbox.runtime.Release;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.NodeContext;
@@ -42,7 +43,7 @@ import java.util.stream.Stream;
  * <p>A node that an operator forces to go on with less is <i>in doubt</i>: a leader that has its
  * vote may lack committed entries. That lasts until a leader has committed an entry, which is a
  * {@link SignEntry} of a loss if it had such a vote. Meanwhile it vouches for nothing, to peers, to
- * clients or to its own next process.
+ * clients or to its own next process. So is a node that finds most voters on {@link OldDisks}.
  */
 final class Rejoin {
   /** The leader may merely be the last to answer, and a new term would depose it. */
@@ -69,6 +70,8 @@ final class Rejoin {
   /** Those that a force gave up, and that have not been heard since. */
   private final Set<Integer> lost = new TreeSet<>();
 
+  private final OldDisks oldDisks = new OldDisks();
+
   private long ticks;
 
   private Optional<GossipView> view = Optional.empty();
@@ -86,7 +89,6 @@ final class Rejoin {
   private boolean isInDoubt;
   private boolean abandoned;
   private boolean isHeir;
-  private boolean hasOldDisk;
 
   Rejoin(NodeContext context, OrderLog log, Consensus consensus) {
     this.context = context;
@@ -108,13 +110,13 @@ final class Rejoin {
     return joined && !isInDoubt;
   }
 
-  /** Its machine remembers entries that its disk lacks. Unless it has peers, they are lost. */
-  void noteOldDisk() {
-    hasOldDisk = true;
+  /** Its log may once have reached so far, and its disk has less. */
+  void noteOldDisk(Position reach) {
+    oldDisks.note(context.self(), Optional.of(reach));
   }
 
   boolean mayHaveLost() {
-    return hasOldDisk || isInDoubt;
+    return oldDisks.reachOf(context.self()).isPresent() || isInDoubt;
   }
 
   void setHeir(boolean newIsHeir) {
@@ -184,8 +186,28 @@ final class Rejoin {
     abandoned = true;
   }
 
-  /** Every node answers a survey, even while it is rejoining itself. */
-  OrderMessage.SurveyAnswer answer(OrderMessage.Survey survey, boolean redeemed) {
+  /**
+   * Every node answers a survey, even while it is rejoining itself. One on an old disk waits until
+   * it knows whether the asker can be told so.
+   */
+  void answer(int node, OrderMessage.Survey survey, boolean redeemed) {
+    var answer = answerTo(survey, redeemed);
+    Optional<Position> reach = oldDisks.reachOf(context.self());
+    Optional<Integer> format =
+        view.map(it -> it.reports().get(node)).map(it -> it.release().newestFormat());
+    if (reach.isPresent() && format.orElse(log.committedLayout().format()) >= Release.FORMAT_0_5) {
+      context.sender().send(node, new OrderMessage.OldDiskAnswer(answer, reach.get()));
+    } else if (reach.isEmpty() || format.isPresent()) {
+      context.sender().send(node, answer);
+    }
+  }
+
+  static boolean isAnswer(OrderMessage message) {
+    return message instanceof OrderMessage.SurveyAnswer
+        || message instanceof OrderMessage.OldDiskAnswer;
+  }
+
+  private OrderMessage.SurveyAnswer answerTo(OrderMessage.Survey survey, boolean redeemed) {
     return new OrderMessage.SurveyAnswer(
         survey.question(),
         consensus.term(),
@@ -202,11 +224,12 @@ final class Rejoin {
     lost.removeAll(newView.reports().keySet());
   }
 
-  void onAnswer(int node, OrderMessage.SurveyAnswer answer) {
+  void onAnswer(int node, OrderMessage.SurveyAnswer answer, Optional<Position> reach) {
     if (!joined && answer.question() == question) {
       answers.put(node, answer);
       witnesses.add(node);
       lost.remove(node);
+      oldDisks.note(node, reach);
     }
   }
 
@@ -250,7 +273,6 @@ final class Rejoin {
     if (floor.isPresent() && !log.synced().isBefore(floor.get())) {
       joined = true;
       forced = false;
-      hasOldDisk = false;
       givesUpCommitted = false;
       floor = Optional.empty();
       log.saveState(log.term(), log.isWhole() || !isInDoubt);
@@ -263,11 +285,13 @@ final class Rejoin {
       log.keepSetAside();
       log.saveState(log.term(), true);
     }
+    if (vouches()) {
+      oldDisks.note(context.self(), Optional.empty());
+    }
   }
 
   private void decide() {
-    boolean hasLostAlone = hasOldDisk && peers().findAny().isEmpty();
-    if (!isInDoubt && (givesUpCommitted || hasLostAlone || !hasHeardEnoughWithoutForce())) {
+    if (!isInDoubt && (givesUpCommitted || isSetBack() || !hasHeardEnoughWithoutForce())) {
       isInDoubt = true;
       fenceTerm = 0;
       fenceTicks = 0;
@@ -297,6 +321,25 @@ final class Rejoin {
       consensus.observe(fenceTerm);
       tick();
     }
+  }
+
+  /** Writes that a learner knows of are not lost yet: their disks are waited for. */
+  private boolean isSetBack() {
+    Position best =
+        peers()
+            .filter(answers::containsKey)
+            .map(answers::get)
+            .map(it -> it.last())
+            .reduce(log.last(), Position::max);
+    return voterSets().stream()
+            .anyMatch(voters -> oldDisks.mayHaveCommittedAfter(best, voters, this::hasLostLog))
+        && !isKnownToLack(best, peers().findAny().isEmpty());
+  }
+
+  private boolean hasLostLog(int node) {
+    return node == context.self()
+        ? !log.isWhole()
+        : answers.get(node) instanceof OrderMessage.SurveyAnswer it && !it.whole();
   }
 
   /** A learner's last entry would prove nothing, since a leader sends before it syncs. */

@@ -103,6 +103,14 @@ public sealed interface OrderMessage extends Message {
       List<List<Integer>> voterSets)
       implements OrderMessage {}
 
+  /**
+   * The answer of a node whose disk may have gone back. It goes to any node that knows format 0.5.
+   *
+   * @param reach how far its log may once have reached
+   */
+  @Tag(74)
+  record OldDiskAnswer(SurveyAnswer answer, Position reach) implements OrderMessage {}
+
   /** A voter that is stopping asks for a token with which to prove that later. */
   @Tag(72)
   record AskSealToken(long question) implements OrderMessage {}
