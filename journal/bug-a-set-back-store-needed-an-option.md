@@ -28,6 +28,6 @@ With `fdbrestore` 7.3.79, names jumped and the old session ended in the same clu
 A snapshot of a whole disk has every byte of it. Take one run in which the power fails at a state S, and one in which the node serves on, is switched off, and gets S back. It starts with the same disk and clock in both, so a new client's create gets the same name. Either that repeats, or every loss of power skips a margin, of which [40 use up all names](bug-a-margin-took-names-past-an-int.md).
 The same goes for snapshots of FoundationDB's disks. Its record is also lost if another restore takes the same tag before any server has started.
 
-**Still open.** A copy that was made under 0.4 has no such file. And a model put old copies under all of three nodes, which went unnoticed: a node with peers takes what only its mark has for uncommitted. The mark could hold the committed round too. We had no time to try that under faults. `CrashMarkTest` has the case.
+**Still open.** A copy that was made under 0.4 has no such file. Old copies under several nodes have [an entry of their own](bug-old-copies-under-all-nodes-went-unnoticed.md).
 
 **Tests.** `FoundationDbSetBackTest`, `BirthmarkTest`, `LoneOldDiskTest`, and `SetBackStoreTest`, which has the open cases too.
