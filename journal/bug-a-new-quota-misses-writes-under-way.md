@@ -9,3 +9,5 @@
 **Cause, by reading.** `QuotaLedger` conflicts on the limits [only if its version is not fresh](bug-a-write-passed-a-new-quota.md). A fresh attempt can read before the quota exists, and commit after its recount. The background recount mends a small subtree, but perhaps never a large and busy one.
 
 **A fix to try.** Conflict on the limits when fresh too. Cleanups must be exempt, and a client that keeps changing quotas must not starve writers.
+
+**Test.** `NewQuotaRaceTest` is expected to fail.
