@@ -18,6 +18,7 @@ import org.apache.zookeeper.proto.SetWatches2;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay that takes many minutes, since new events need most of its link. */
 class LongReplayTest extends MovingWatcher {
@@ -83,6 +84,23 @@ class LongReplayTest extends MovingWatcher {
     watcher.must(watcher.setPersistentWatches(NONE, List.of("/a")));
     assertThat(distinctEvents(watcher)).isEqualTo(2000);
     assertThat(watcher.events().size()).isLessThan(2200);
+  }
+
+  @Test
+  @ExpectedToFail(value = "No server hears it meanwhile", withExceptions = AssertionError.class)
+  void aListenerOutlivesADrainWhoseCloseWaitsBehindATimeoutOfEvents() {
+    writer.must(create(PATH, PERSISTENT));
+    watcher.must(addWatch("/a", true));
+    watcher.fallBehind();
+    changeForASecond(30);
+
+    var _ = rig.<Boolean>ask(done -> rig.server(1).admin().drain(ofSeconds(5), done));
+    rig.server(1).kill();
+    rig.runFor(ofSeconds(20));
+    watcher.resumeReading();
+    rig.await(() -> !watcher.isConnected());
+
+    assertThat(watcher.connect(2)).as("its session lives").isTrue();
   }
 
   private void changeForASecond(int count) {
