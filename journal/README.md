@@ -607,6 +607,14 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [The guides could neither empty a full store nor go back to 0.3](bug-two-ways-out-did-not-work.md)
 - [Work under way exhausted a small heap](bug-work-under-way-exhausted-a-small-heap.md)
 
+**From the last testers and fixes**
+- [A full backlog refused a new lock's parents](bug-a-full-backlog-refused-a-locks-parents.md)
+- [A new quota misses writes that are under way](bug-a-new-quota-misses-writes-under-way.md)
+- [A slow listener learns too late that its server has gone](bug-a-slow-listener-learns-late-of-a-close.md)
+- [Old copies under all nodes went unnoticed](bug-old-copies-under-all-nodes-went-unnoticed.md)
+- [Slow disks send healthy listeners on](bug-slow-disks-send-listeners-on.md)
+- [A lead of quotas, and a server's own zone](leads-and-unfinished-attempts.md)
+
 **Tests, checkers and attempts to break the fixes**
 - [A hidden deletion shows nothing at a reconnect](a-hidden-deletion-shows-nothing.md)
 - [A second reading of the tests of 0.5](a-second-reading-of-the-tests-of-0.5.md)
