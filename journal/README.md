@@ -608,6 +608,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [Work under way exhausted a small heap](bug-work-under-way-exhausted-a-small-heap.md)
 
 **From the last testers and fixes**
+- [Lost certificates stopped a promotion](bug-lost-certificates-stopped-a-promotion.md)
 - [A full backlog refused a new lock's parents](bug-a-full-backlog-refused-a-locks-parents.md)
 - [A new quota misses writes that are under way](bug-a-new-quota-misses-writes-under-way.md)
 - [A slow listener learns too late that its server has gone](bug-a-slow-listener-learns-late-of-a-close.md)

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BirthmarkTest {
   @TempDir private Path root;
@@ -49,6 +50,16 @@ class BirthmarkTest {
     Files.writeString(file, copy);
 
     assertThat(open(root).isDiskACopy()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "0.4 left no birthmark", withExceptions = AssertionError.class)
+  void soIsOneThatWasMadeUnderAnEarlierRelease() throws IOException {
+    Path original = Files.writeString(root.resolve("identity"), "of 0.4");
+    Path copy = Files.createDirectory(root.resolve("copy"));
+    Files.copy(original, copy.resolve("identity"));
+
+    assertThat(open(copy).isDiskACopy()).isTrue();
   }
 
   private static Birthmark open(Path directory) {

@@ -8,6 +8,7 @@ import io.signalbox.foundationdb.FoundationDbException;
 import io.signalbox.server.standby.Promotion;
 import io.signalbox.server.standby.Pulse;
 import io.signalbox.server.transfer.TransferFailure;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -53,7 +54,7 @@ final class PrimarySearch implements AutoCloseable {
                     new Target(configuration, Supervision.toPrimary(standby.directory())),
                     location,
                     promotion);
-              } catch (FoundationDbException failure) {
+              } catch (FoundationDbException | UncheckedIOException failure) {
                 return new Missed(String.valueOf(failure.getMessage()));
               }
             },

@@ -23,6 +23,7 @@ import io.signalbox.server.transfer.Inventory;
 import io.signalbox.server.transfer.Item;
 import io.signalbox.server.transfer.Move;
 import io.signalbox.server.transfer.TransferFailure;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -153,7 +154,7 @@ final class OldStore {
       target = new Target(configuration, FoundationDbSettings.EXISTING_TREE);
       target.blocking().requireAnswer(PATIENCE);
       return target;
-    } catch (TransferFailure | FoundationDbException | CommandFailure _) {
+    } catch (TransferFailure | FoundationDbException | CommandFailure | UncheckedIOException _) {
       if (target != null) {
         target.close();
       }

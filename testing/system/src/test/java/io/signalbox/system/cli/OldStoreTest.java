@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.system.Eventually;
 import io.signalbox.system.Launcher;
 import io.signalbox.system.LocalCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.AfterEach;
@@ -57,6 +58,24 @@ class OldStoreTest {
 
     try (LocalCluster next = LocalCluster.up(directory.resolve("new"), 1, 1)) {
       old.kill("store-1");
+      move(next).orThrow();
+      assertThat(Clients.exists(next.connectString(), "/routes")).isTrue();
+    }
+  }
+
+  @Test
+  void orWhereItsCertificatesAreMissing() throws Exception {
+    Path certificates = directory.resolve("certificates");
+    Launcher.run("certificates", "--dir", certificates).orThrow();
+    String tls = "cluster.tls-dir=" + certificates.resolve("cluster");
+    try (LocalCluster secured = LocalCluster.up(directory.resolve("secured"), 1, 1, tls)) {
+      Clients.create(secured.connectString(), "/routes");
+      secured.stop("server-1");
+      Launcher.run("backup", "--planned-move", "--dir", secured.directory(), file).orThrow();
+    }
+    Files.move(certificates, directory.resolve("gone"));
+
+    try (LocalCluster next = LocalCluster.up(directory.resolve("new"), 1, 1)) {
       move(next).orThrow();
       assertThat(Clients.exists(next.connectString(), "/routes")).isTrue();
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.system.Launcher;
 import io.signalbox.system.LocalCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.apache.zookeeper.ZooKeeper;
@@ -57,6 +58,26 @@ class StandbyAndPromoteTest {
         rival.create("/lock", null, OPEN_ACL_UNSAFE, EPHEMERAL);
         assertThat(Instant.now()).isAfter(stop.plusSeconds(12));
       }
+    }
+  }
+
+  @Test
+  void thePrimarysCertificatesMayBeLostWithIt() throws Exception {
+    Path certificates = directory.resolve("certificates");
+    Launcher.run("certificates", "--dir", certificates).orThrow();
+    String tls = "cluster.tls-dir=" + certificates.resolve("cluster");
+    try (var both =
+        new Failovers(
+            directory, it -> LocalCluster.up(it, 1, 1, tls), it -> LocalCluster.up(it, 1, 1))) {
+      Clients.create(both.primary.connectString(), "/kept");
+      both.startStandby("Following from");
+      both.primary.kill("server-1");
+      both.primary.kill("store-1");
+      Files.move(certificates, directory.resolve("gone"));
+
+      assertThatThrownBy(both.promote()::orThrow).hasMessageContaining("tls.crt");
+      assertThat(both.promote("--primary-is-down").orThrow()).contains("Promoted");
+      assertThat(Clients.exists(both.second.connectString(), "/kept")).isTrue();
     }
   }
 
