@@ -9,3 +9,5 @@
 **One cause, by reading.** `LogPacker` commits one pack of 64 kB at a time, so a fold outlasts its round, and `Retention` sends the listener on.
 
 **A failed attempt.** [The patch](folding-many-packs-at-once.patch) commits up to 64 packs together. On real processes, on a busy machine, seven of the nine had still been sent on after 107 s. By reading, the [bound of a million events](bug-a-fast-listener-expired.md) would still send these listeners on.
+
+**Test.** `SlowFoldTest` is expected to fail.
