@@ -148,6 +148,18 @@ class PromotionAndLossTest {
   }
 
   @Test
+  void butLeavesAContainerUnusedIfItHasHadNoChild() {
+    old.must(Client.container("/queue"));
+    LostNumbersTest.raiseCounter(regions.primary, "/queue", 90_000_000);
+    regions.catchUp().second.server(0).kill();
+    regions.second.commit(into -> StoredFormat.mark(Release.FORMAT_0_4, into));
+
+    regions.promote();
+
+    assertThat(new Copy(regions.second).finish().node("/queue").childrenCreated()).isZero();
+  }
+
+  @Test
   void noNameIsTakenPastAnInt() {
     LostNumbersTest.raiseCounter(regions.primary, "/jobs", Integer.MAX_VALUE - 6_000_000);
     regions.catchUp().second.runFor(ofSeconds(1));

@@ -145,7 +145,7 @@ record Opening(
           Leap leap = new Leap(0, Math.max(0, Math.max(lacking, byPace - skipped)));
           Item.Node named = (Item.Node) Leap.addOffset(node, offsets);
           long by = ((Item.Node) leap.raise(named)).childrenCreated() - named.childrenCreated();
-          if (folds) {
+          if (folds && Leap.mayBeRaised(node)) {
             by += named.childrenCreated() - node.childrenCreated() + node.lifespan().firstName();
           }
           if (by > 0) {

@@ -130,7 +130,8 @@ public record Leap(long aboveZxid, long counterMargin) {
     return owner == 0 && !path.equals("/zookeeper") && !path.startsWith("/zookeeper/");
   }
 
-  private static boolean mayBeRaised(Item.Node node) {
+  /** Whether its counter may be raised at all. */
+  public static boolean mayBeRaised(Item.Node node) {
     return mayBeParent(node) && isInUse(node.childrenCreated(), node.lifespan());
   }
 
