@@ -608,6 +608,10 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [Work under way exhausted a small heap](bug-work-under-way-exhausted-a-small-heap.md)
 
 **From the last testers and fixes**
+- [A promotion deleted an unused container](bug-a-promotion-deleted-an-unused-container.md)
+- [A stalled proxy gives a Curator lock two holders](bug-a-stalled-proxy-gave-a-lock-two-holders.md)
+- [Abandoned requests make probes fail](bug-abandoned-requests-fail-the-probes.md)
+- [An ACL's version comes again after an undo and a loss](bug-an-acl-version-came-again-after-an-undo.md)
 - [Lost certificates stopped a promotion](bug-lost-certificates-stopped-a-promotion.md)
 - [A full backlog refused a new lock's parents](bug-a-full-backlog-refused-a-locks-parents.md)
 - [A new quota misses writes that are under way](bug-a-new-quota-misses-writes-under-way.md)
