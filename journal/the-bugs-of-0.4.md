@@ -62,6 +62,23 @@ Nor has one tried the fixes for small heaps, slow checkpoints, stale fullness, o
 | 0.4 | 125,933, 133,797, 141,250 | 94, 90, 95 |
 | With most of the fixes | 114,518, 151,441, 141,603 | 106, 88, 89 |
 
+## The closing check
+
+Three models that had written no fix ran it once, side by side on cores of their own. That was on `a7f33ae9`, before [one last fix](bug-a-promotion-deleted-an-unused-container.md).
+
+| Check | Result |
+|---|---|
+| A record under load and faults, with three copies | Held, over 963,726 replies and 3.8 million events. |
+| With five copies | Held, over 691,842 replies and 2.5 million events. |
+| On FoundationDB | Held, over 152,037 replies and 269,438 events. |
+| 0.4 upgraded, rolled back, upgraded and confirmed, with TLS, a quota, an archiver and a standby | All 45,858 acknowledged writes and all sessions were kept. This and the next ran later, beside other tests. |
+| Disks of 0.2 to 0.4, backups of 0.1 to 0.4, and an archive of 0.4 | Each opened whole, but for the differences that the guides state. |
+| The tarball, without root or a JDK | It worked, but its guides' links to sources are dead. systemd and Docker were not tried. |
+
+The records' checkers count repeats to persistent watches, and do not fail for them. The script for [a new quota's count](bug-a-new-quota-misses-writes-under-way.md) failed.
+
+One whole run of the tests on that commit failed `GreedyClientsTest`, where honest clients waited for 4 s, and `ResizingChaosTest`, where a Node.js session with a T of 4 s expired. Both happened in the run's first minutes, while other builds and clusters were at work. That is the likely cause, but it was not proved.
+
 ## What is open
 
 The [known issues](../README.md#known-issues) list all of it.
