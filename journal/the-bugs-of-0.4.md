@@ -79,6 +79,18 @@ The records' checkers count repeats to persistent watches, and do not fail for t
 
 One whole run of the tests on that commit failed `GreedyClientsTest`, where honest clients waited for 4 s, and `ResizingChaosTest`, where a Node.js session with a T of 4 s expired. Both happened in the run's first minutes, while other builds and clusters were at work. That is the likely cause, but it was not proved.
 
+**What the fixes cost.** The main job ran on 0.4 and on that commit in turns, [at fixed rates](../docs/performance.md#on-one-machine). These are the writes' p99 in ms.
+
+| Writes a second | 0.4 | 0.5 |
+|---|---|---|
+| 62,000 | 84 / 17 / 62 | 803 / 18 / 19 |
+| 76,000 | 549 / 19 / 16 | 27 / 19 / 21 |
+| 92,000 | 1,327 / 53 / 31 | 88 / 25.2 / 28 |
+| 101,592 | 1,204 / 45 / 26 | 236 / 29 / 1,974 |
+| 112,005 | 1,360 / 56 / 41 | 196 / 274 / 77 |
+
+The host stole 2 to 6 cores from the first run of 0.4, and next to none from the others. At 76,000 the servers' CPU for a write was the same, and at 62,000 it was 8% more. Three runs cannot tell whether the fixes caused the worse tails.
+
 ## What is open
 
 The [known issues](../README.md#known-issues) list all of it.
