@@ -468,6 +468,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [A server's turns, threads and collector](turns-threads-and-collectors.md), which led to [a longer beat](a-longer-beat.md) and [huge pages for the heap](huge-pages-for-the-heap.md)
 - [Tracing a write](tracing-a-write.md), and taking turns in step
 - [The redesign on separate machines](the-redesign-on-separate-machines.md)
+- [Four times the machines](four-times-the-machines.md)
 - [What the redesign gained](what-the-redesign-gained.md): half the CPU, and a third more writes
 - [Twice the rate](twice-the-rate.md): where each goal stands, and where the rest goes
 - [The results of version 0.4](results-of-version-0.4.md): each goal beside its figure
