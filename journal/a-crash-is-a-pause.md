@@ -47,7 +47,7 @@ That breaks step 2: the disk and the mark go back together. A *running* process 
 - It adds one to its number again before its first promise. So a mark that has been used is refused by whoever has heard from its first heir.
 - The mark records when the machine booted, by the wall clock. A restore moves that, once the clock has been set, and the mark is then void. A wrong clock can only cost the wait.
 
-What is left takes a restore with memory that the clock does not show, a second voter dead, and a third that missed their last writes. Two of three copies are then gone. [The guide](../docs/store.md#limits) says to reboot such a machine.
+What is left takes a restore with memory that the clock does not show, a second voter dead, and a third that missed their last writes. Two of three copies are then gone. [The guide](../store/builtin/README.md#limits) says to reboot such a machine.
 
 ## Where the mark lies
 

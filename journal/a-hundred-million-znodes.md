@@ -76,7 +76,7 @@ Our disk allowed a real node 14 million, with 10 million in one directory, on si
 | A backup, with no load | 65 s |
 | `getChildren` of the 10 million, with 119 MB | 2.4 s |
 
-[The guide](../docs/benchmark.md) has the command for 100 million, which we have not run.
+[The guide](../testing/bench/README.md) has the command for 100 million, which we have not run.
 
 ## Left open
 

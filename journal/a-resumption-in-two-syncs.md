@@ -40,6 +40,6 @@ Then 90 Curator clients listed each server ten times. A third sent five writes a
 
 We did not trace why seven still missed an attempt after the kill at 200 ms. In the pause, which freezes half of the addresses, one idle client of each version lost its session. So did one at 500 ms before. No kazoo client did.
 
-A share of less than two syncs stays [a limit of capacity](../docs/guarantees.md#capacity).
+A share of less than two syncs stays [a limit of capacity](../docs/develop/guarantees.md#capacity).
 
 **The tests.** `EarlyWelcomeTest.aBusyClientIsBackAndWritesAtItsFirstAttemptIfThatOutlastsTwoSyncs`, which failed in all 15 cases, and `noSessionIsRefusedAtAnOldVersion`. The model store gave fresh versions at once, which had hidden their cost.

@@ -43,8 +43,8 @@ Where reading left a doubt, we ran the old assertion on the new code, or broke t
 |---|---|---|
 | 152 | Fifteen classes on FoundationDB | They need `fdbserver` on the `PATH`. Good, but no workflow has it, so somebody must run them before a release. |
 | 4 | `NettyNetworkTest` | Those transports lack what the cases test. They run on epoll. |
-| 2 | `SaslTest`, `VersionstampMappingTest` | They are expected to fail, and do run. Both are [known issues](../README.md#known-issues). |
-| 1 | `FullSizeCutOverTest` | A rehearsal with millions of nodes, which [the guide](../docs/migrating.md) tells how to run. |
+| 2 | `SaslTest`, `VersionstampMappingTest` | They are expected to fail, and do run. Both are [known issues](../docs/known-issues.md). |
+| 1 | `FullSizeCutOverTest` | A rehearsal with millions of nodes, which [the guide](../docs/migrate/from-zookeeper.md) tells how to run. |
 
 `KafkaTest` and `SolrCloudTest` are not in that count. `bin/nightly` runs them.
 

@@ -32,4 +32,4 @@ because Logback's appenders drop lines on a full queue or a failed write without
 
 ## Wrong guesses
 
-None so far. The log is not complete across a crash, and [the guide](../docs/security.md#the-audit-log) lists each kind of gap.
+None so far. The log is not complete across a crash, and [the guide](../docs/operate/security.md#the-audit-log) lists each kind of gap.

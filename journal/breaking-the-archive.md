@@ -2,7 +2,7 @@
 
 2027-01-08 · current
 
-A tester who had not written them followed [the guide](../docs/archive.md) to `archive`, `history`, `inspect lock --at` and `restore --archive`, on real local clusters, with kazoo.
+A tester who had not written them followed [the guide](../docs/recover/archive.md) to `archive`, `history`, `inspect lock --at` and `restore --archive`, on real local clusters, with kazoo.
 The loads were small, and nothing ran on FoundationDB. We did not measure the lag or the CPU, nor try the alert or the deletion of old files.
 
 ## What held
@@ -48,6 +48,6 @@ The first three have since been mended, by [writing ahead](changes-written-ahead
 The new expectations of `RecoveryTest` are exact, as the old were. The other tests' changes only spell zxids in hexadecimal, add an ancestry, or add lines. `ArchiveTest`'s damage case and `ArchiveAndUndoTest` check what they claim.
 
 The random history of restores was **not** as strict: it had been cut from 300 steps to 24, and at 300 it fails, with a counter of 1.1 trillion after 1.2. A restore of another backup adds all that the last had skipped, so margins can double each time, up to a cap of 2^40.
-No real counter gets there, but one stops getting its whole margin at about 2^29, which the test does not model. It has 300 steps again, and compares counters up to that cap. [The known issues](../README.md#known-issues) have the rest.
+No real counter gets there, but one stops getting its whole margin at about 2^29, which the test does not model. It has 300 steps again, and compares counters up to that cap. [The known issues](../docs/known-issues.md) have the rest.
 
 One of our own runs failed, since kazoo stops at the error code of an exceeded quota, which it does not know.

@@ -12,7 +12,7 @@ which moves the version on by a hundred million and makes every earlier transact
 
 **Cost.** Each of our commits begins a batch for up to two seconds after a recovery, and for as long as the knobs are unsafe or there is no status. The option is one that FoundationDB hides.
 
-**What is left.** A client cannot see a knob that is set in a process's environment, or in FoundationDB's configuration database. Such a cluster looks the same as a safe one until a commit has its place, so [the guide's rule](../docs/foundationdb.md#sharing-a-cluster) stays.
+**What is left.** A client cannot see a knob that is set in a process's environment, or in FoundationDB's configuration database. Such a cluster looks the same as a safe one until a commit has its place, so [the guide's rule](../docs/operate/foundationdb.md#sharing-a-cluster) stays.
 Only a batch for every commit of every cluster would cover it, at the expense of their other users too. `VersionstampMappingTest.aCommitThatCameLateInALargeBatchHasANumber` is expected to fail.
 
 **Tests.** `FoundationDbTrapsTest.knobsThatAllowLargerBatchesAreRefusedAtTheStartAndDoNoHarmLater`, which used to expect the stop; `StatusMonitorTest` and `StartingChecksTest`, which need no FoundationDB.

@@ -20,7 +20,7 @@ In the other the power fails just as the write arrives, and the node must start 
 `DamagedDiskTest.butThatDiskIsTheVeryOneThatACrashLeavesJustBeforeTheSync` makes two such disks.
 
 A sync of the note would help only if the power failed, and then something cut the log's last 50 ms and spared the note. It would make each of a lone node's commits half as slow again,
-so that with syncs of 400 ms they would pass the second within which [dead clients' locks go in time](../docs/guarantees.md). A second copy on another disk is the cure, which is to say three nodes.
+so that with syncs of 400 ms they would pass the second within which [dead clients' locks go in time](../docs/develop/guarantees.md). A second copy on another disk is the cure, which is to say three nodes.
 
 **Tests.** `DamagedDiskTest`, and `FileDiskTest` for the note. The extra sync showed that `OperatorTest`'s stalling disk hit the order log only by the luck of an even count. It now stalls both logs in turn, the order log as often as before.
 

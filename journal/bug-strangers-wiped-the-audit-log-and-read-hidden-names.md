@@ -20,7 +20,7 @@ Such events also leave a quarter of the queue to the others.
 
 **Cost.** Each file has a thirteenth of `audit.max-megabytes`, in place of a tenth, and is read once.
 
-**What is left.** Whoever may write can still turn all files over. A crash still loses the last 50 ms: only [the archive](../docs/archive.md) is written with the change.
+**What is left.** Whoever may write can still turn all files over. A crash still loses the last 50 ms: only [the archive](../docs/recover/archive.md) is written with the change.
 
 **Test.** `AuditFileTest.noFloodOfStrangersRotatesAnOrderAwayOrCrowdsItOut`.
 

@@ -18,7 +18,7 @@ Apart from all that, a disk at a new address first listens for its original, and
 
 **Tests.** `OneVoiceTest`. Without the fix 11 of its 15 cases fail. The others show that nodes can still move, and that two rivals do not stop the rest.
 
-**Cost.** Four new forms, used from the format of 0.3 on: a store that has not [confirmed the upgrade](../docs/upgrading.md) has only the listening.
+**Cost.** Four new forms, used from the format of 0.3 on: a store that has not [confirmed the upgrade](../docs/operate/upgrade.md) has only the listening.
 About 30 bytes more in each append, acknowledgement and answer to a poll, with three voters. A node that has moved starts 1.25 s later.
 
 **Found on the way.** One more random draw at a node's start made `ElectionTest` fail. On the old code it failed for 18 seeds of 44: with links of 125 to 135 ms, two candidates split the vote

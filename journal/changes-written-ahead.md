@@ -2,7 +2,7 @@
 
 2027-01-08 · current
 
-**The problem.** A request may have 8 MB, and a transaction 9.9 MB. So [the stream](../docs/archive.md) left such data out, and the archiver read them from their node. If they were [replaced first](breaking-the-archive.md#what-stays), they were lost.
+**The problem.** A request may have 8 MB, and a transaction 9.9 MB. So [the stream](../docs/recover/archive.md) left such data out, and the archiver read them from their node. If they were [replaced first](breaking-the-archive.md#what-stays), they were lost.
 
 ## Options
 

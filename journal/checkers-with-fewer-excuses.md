@@ -42,7 +42,7 @@ A false alarm came up on the way. A cleanup's zxid is known only within a stretc
 
 ## What is still excused
 
-The [guide](../docs/checking.md#what-it-allows) lists it, and [a later entry](what-the-checks-still-excuse.md) says which of these have gone. The fixed seeds are other runs after every commit, so a check that an open bug fails once in a thousand seeds fails about one build in seven.
+The [guide](../testing/README.md#what-it-allows) lists it, and [a later entry](what-the-checks-still-excuse.md) says which of these have gone. The fixed seeds are other runs after every commit, so a check that an open bug fails once in a thousand seeds fails about one build in seven.
 That keeps in the allowance for three slow commits, the 2T/3 of an early welcome, the edges of an outage, and the limit of 1 s on holding the expirer's calls. Each should go with its bug.
 Clients that cut a list short are only in `WatchListTest`, for the same reason.
 

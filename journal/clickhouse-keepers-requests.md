@@ -8,7 +8,7 @@ ClickHouse is among the heaviest users of this protocol, and our guide sent its 
 and the rest send half as many requests again. There was a fault too. ClickHouse learns what it may send from `/keeper/feature_flags`, which to us was ordinary data.
 A model that played a ClickHouse user created `/keeper/api_version`, and its inserts then looped through new sessions.
 
-All facts about Keeper come from reading its source, and from the client of 26.7 in npm's `chdb`. [The guide](../docs/clickhouse.md) says which is which.
+All facts about Keeper come from reading its source, and from the client of 26.7 in npm's `chdb`. [The guide](../docs/develop/clickhouse.md) says which is which.
 
 ## The decisions
 

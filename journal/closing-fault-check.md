@@ -12,29 +12,29 @@ So somebody who wrote none of the code listed the promises once more, and record
 
 | What is promised | Where | How it was checked |
 |---|---|---|
-| The ten promises, lock exclusion, ACLs, and service within 30 s of the last fault | [Guarantees](../docs/guarantees.md) | By the record of every run below. |
-| An acknowledged write is on disk, and the store recovers once all voters have power again | Guarantees, [the store](../docs/store.md#when-something-fails) | By the schedule *power*. |
+| The ten promises, lock exclusion, ACLs, and service within 30 s of the last fault | [Guarantees](../docs/develop/guarantees.md) | By the record of every run below. |
+| An acknowledged write is on disk, and the store recovers once all voters have power again | Guarantees, [the store](../store/builtin/README.md#when-something-fails) | By the schedule *power*. |
 | A cut, a slow disk or a slow link costs time but never a right answer | The same | By *network*. |
 | A node with an empty disk catches up before it counts, and one with an old disk too | The same | By *members*, and by chaos for old disks. |
-| The store grows, shrinks and replaces a node while it serves, and a move outlives a crash | [Deploying](../docs/deploying.md) | By *members*, and by chaos. |
+| The store grows, shrinks and replaces a node while it serves, and a move outlives a crash | [Deploying](../docs/operate/resize.md) | By *members*, and by chaos. |
 | Any one zone may be lost, and five copies survive two nodes | The same | By all three schedules, and by seed 7232. |
-| A backup is a read at one zxid | [Migrating](../docs/migrating.md) | By `chaos --backups`. |
-| The same promises hold on FoundationDB | [Its guide](../docs/foundationdb.md) | By its tests, and by chaos. |
-| No client stops a server or expires another's session, and a small request should wait under 3 s | [Greedy clients](../docs/more-guarantees.md#greedy-clients) | By `bench greedy`, alone and beside chaos. |
+| A backup is a read at one zxid | [Migrating](../docs/migrate/from-zookeeper.md) | By `chaos --backups`. |
+| The same promises hold on FoundationDB | [Its guide](../docs/operate/foundationdb.md) | By its tests, and by chaos. |
+| No client stops a server or expires another's session, and a small request should wait under 3 s | [Greedy clients](../docs/develop/more-guarantees.md#greedy-clients) | By `bench greedy`, alone and beside chaos. |
 
 A second reader, who wrote none of the code either, compared that list with the brief and the guides at `5b918c4`, and added these.
 
 | What is promised | Where | How it was checked |
 |---|---|---|
-| A persistent watch is told of every change, and loses none over a reconnect | [Guarantees](../docs/more-guarantees.md#persistent-and-recursive-watches) | By the record of every run. |
-| A container or a TTL node goes neither early nor late | [Guarantees](../docs/more-guarantees.md#containers-and-ttl-nodes) | The same. |
-| The store commits while each sync takes up to 500 ms | [Guarantees](../docs/more-guarantees.md#slow-disks) | In part. `--all-faults` and *network* slow the disks and judge the answers, but only `SlowServiceTest` and `SlowHardwareTest` demand progress meanwhile. |
-| A node that is stopped with SIGTERM passes on its work, and a server sheds sessions without harming them | [Deploying](../docs/deploying.md#restarting) | In part. Chaos stops both kinds of node and judges the answers. The rest is left to `DrainTest` and `SheddingTest`. |
-| Commits resume in under half a second when the leader fails | [The store](../docs/store.md#when-something-fails) | Not here: the checker sets no such limit. |
-| A full store refuses only what would make it grow | [Guarantees](../docs/more-guarantees.md#a-full-store) | Not here. `FullStoreTest` checks it. |
-| A store grows from one node, and its founder does not serve from an old disk | [Deploying](../docs/deploying.md#growing-from-one-node) | Not here. `GrowingFromOneNodeTest` and `FounderTest` check it. |
-| Sessions, locks and watches outlive an upgrade and a rollback | [Upgrading](../docs/upgrading.md) | Not here. `UpgradeTest` runs the same checker through both. |
-| They outlive a cut-over from ZooKeeper, and an unfinished import or restore is never served | [Migrating](../docs/migrating.md) | Not here. `ImportTest`, `FollowingImportTest` and `BackupAndRestoreTest` cover those commands. |
+| A persistent watch is told of every change, and loses none over a reconnect | [Guarantees](../docs/develop/more-guarantees.md#persistent-and-recursive-watches) | By the record of every run. |
+| A container or a TTL node goes neither early nor late | [Guarantees](../docs/develop/more-guarantees.md#containers-and-ttl-nodes) | The same. |
+| The store commits while each sync takes up to 500 ms | [Guarantees](../docs/develop/more-guarantees.md#slow-disks) | In part. `--all-faults` and *network* slow the disks and judge the answers, but only `SlowServiceTest` and `SlowHardwareTest` demand progress meanwhile. |
+| A node that is stopped with SIGTERM passes on its work, and a server sheds sessions without harming them | [Deploying](../docs/operate/resize.md#restarting) | In part. Chaos stops both kinds of node and judges the answers. The rest is left to `DrainTest` and `SheddingTest`. |
+| Commits resume in under half a second when the leader fails | [The store](../store/builtin/README.md#when-something-fails) | Not here: the checker sets no such limit. |
+| A full store refuses only what would make it grow | [Guarantees](../docs/develop/more-guarantees.md#a-full-store) | Not here. `FullStoreTest` checks it. |
+| A store grows from one node, and its founder does not serve from an old disk | [Deploying](../docs/operate/resize.md#growing-from-one-node) | Not here. `GrowingFromOneNodeTest` and `FounderTest` check it. |
+| Sessions, locks and watches outlive an upgrade and a rollback | [Upgrading](../docs/operate/upgrade.md) | Not here. `UpgradeTest` runs the same checker through both. |
+| They outlive a cut-over from ZooKeeper, and an unfinished import or restore is never served | [Migrating](../docs/migrate/from-zookeeper.md) | Not here. `ImportTest`, `FollowingImportTest` and `BackupAndRestoreTest` cover those commands. |
 
 ## Options
 
@@ -62,7 +62,7 @@ Six machines in three zones held the store nodes, three more held the servers, a
 
 The first *members* run was harsher than was meant. By a mistake in its script the new node stayed down from the power loss until near the end, and one machine's two heaps
 did not fit in it, so that the kernel killed a node. With the zone gone too, *five* had lost three nodes and then four. It stopped for about four minutes, as it must, and lost nothing.
-In the second *power* run a voter's machine was lost unplanned, while another voter was restarting. Both stores waited, as [the guide](../docs/store.md#when-something-fails) says, until a new machine took its place with an empty disk.
+In the second *power* run a voter's machine was lost unplanned, while another voter was restarting. Both stores waited, as [the guide](../store/builtin/README.md#when-something-fails) says, until a new machine took its place with an empty disk.
 That outage lasted for over two minutes, and three of the seven losses of all power fell in it.
 
 These runs each had one machine to themselves, of 8 cores, except that FoundationDB ran on a busy one of 32.
@@ -165,7 +165,7 @@ And two planted defects are now caught by named tests, because the simulator's u
 ## Wrong guesses
 
 That run also reported late events from seven seconds *before* the power loss, which looked like a real defect. They concerned a multi that set one node twice and was never answered.
-The checker learns the zxid of such a multi from its last reads, which never came, and [the guide](../docs/checking.md#on-real-processes) names that limit.
+The checker learns the zxid of such a multi from its last reads, which never came, and [the guide](../testing/README.md#on-real-processes) names that limit.
 
 We expected a quiet machine to be kinder to `bench greedy` than the overloaded one on which it had last passed. It was the other way round.
 

@@ -5,8 +5,8 @@
 ## Problem
 
 The closing reviews of [the store](closing-review-of-the-store.md) and [the servers](closing-review-of-the-layer.md) left out the import, the export, backups, logins, quotas, the audit
-log and the console. Somebody who had written none of them read them on `a96308a6`, against what [migrating.md](../docs/migrating.md) and
-[security.md](../docs/security.md) promise. A suspicion counted only once a test had failed. This was reading, and no run under load. TLS and Kerberos were not read.
+log and the console. Somebody who had written none of them read them on `a96308a6`, against what [migrating.md](../docs/migrate/from-zookeeper.md) and
+[security.md](../docs/operate/security.md) promise. A suspicion counted only once a test had failed. This was reading, and no run under load. TLS and Kerberos were not read.
 
 ## What was checked
 

@@ -6,7 +6,7 @@
 
 A failure under load is to cost seconds. Nothing timed that, and testers had seen minutes: after a restart of all servers, and after a power loss in which the leadership was handed on three times for "slow links".
 
-[`bin/measure signalbox faults`](../docs/benchmark.md#faults-at-the-peak) now holds the main job at 70% of the rate that saturates the cluster, and causes one fault after another. The table is worked out afterwards from the timeline and a file of marks, so that faults may also come from outside.
+[`bin/measure signalbox faults`](../testing/bench/README.md#faults-at-the-peak) now holds the main job at 70% of the rate that saturates the cluster, and causes one fault after another. The table is worked out afterwards from the timeline and a file of marks, so that faults may also come from outside.
 We traced its misses on a *small cluster*: three store nodes, three servers and the generator on six cores of a crowded machine, with 6,000 to 12,000 sessions. Those are single runs, and their times are rough.
 
 ## What was wrong, and what each change gains

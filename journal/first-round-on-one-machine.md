@@ -19,7 +19,7 @@ The machine was a virtual one on a shared host: 32 AMD EPYC cores, 125 GB, one d
 generator shared it, over loopback, with fsync. Signalbox had three store nodes and four servers, with the defaults
 of `local up`. The systems took turns, on a fresh cluster each time. Runs are shown in order, and
 [the spoilt ones](#runs-that-the-host-spoilt) apart. **None reported a wrong answer or an expired live session.**
-[The benchmark's guide](../docs/benchmark.md) explains the workloads. `failed` means over 1% refused or unanswered.
+[The benchmark's guide](../testing/bench/README.md) explains the workloads. `failed` means over 1% refused or unanswered.
 
 ## The main job
 

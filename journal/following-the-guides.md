@@ -12,14 +12,14 @@ Ports and paths were changed, heaps were small, and long runs were cut to second
 
 | Guide | Commands |
 |---|---|
-| [README](../README.md), [running](../docs/running.md) | The first build, which fetched 103 MB. `dev`, `config`, and every verb of `local`, also with zones, five copies and TLS. |
-| [Installing](../docs/installing.md), [deploying](../docs/deploying.md) | `bin/release`, and steps 3 to 6 on hosts in network namespaces. Then a rolling restart, `--join`, `remove`, and the replacement of a dead node. Growing from one node*. |
-| [Upgrading](../docs/upgrading.md) | `upgrade`, with nothing to confirm. The rehearsal with `chaos --upgrade-to`, between two tarballs*. |
-| [Migrating](../docs/migrating.md) | The rehearsal, a cut-over from three ZooKeeper servers, the way back, `backup`, `restore --above` and `export --backup`. A small `FullSizeCutOverTest`*. |
-| [Security](../docs/security.md), [the console](../docs/console.md) | `certificates`, Java and kazoo clients over TLS, DIGEST-MD5, the super user, the audit log, quotas, every `inspect`, and the console's API. |
-| [FoundationDB](../docs/foundationdb.md)* | `server`, `local up`, `restore`, `backup`, `export` and `chaos`. |
-| [The benchmark](../docs/benchmark.md) | Every workload, though only one kind of `greedy` and no `--overload`. `--simulate`, `--machines`, `report`, `plot`, `bin/measure` and `bin/zookeeper-reference`. `redraw` gave the committed plots unchanged. |
-| [Contributing](../CONTRIBUTING.md), [guarantees](../docs/guarantees.md) | `bin/test` for one class, `simulate`, `chaos` with `--fleet`, `--backups`, `--check` and `--trace`, `bin/fuzz`, `bin/refresh-defects` and `bin/plant-defects --check`. Of `bin/nightly`, the stages `seeds`, `fuzz` and `applications`*. |
+| [README](../README.md), [running](../docs/quick-start.md) | The first build, which fetched 103 MB. `dev`, `config`, and every verb of `local`, also with zones, five copies and TLS. |
+| [Installing](../docs/operate/install.md), [deploying](../docs/operate/resize.md) | `bin/release`, and steps 3 to 6 on hosts in network namespaces. Then a rolling restart, `--join`, `remove`, and the replacement of a dead node. Growing from one node*. |
+| [Upgrading](../docs/operate/upgrade.md) | `upgrade`, with nothing to confirm. The rehearsal with `chaos --upgrade-to`, between two tarballs*. |
+| [Migrating](../docs/migrate/from-zookeeper.md) | The rehearsal, a cut-over from three ZooKeeper servers, the way back, `backup`, `restore --above` and `export --backup`. A small `FullSizeCutOverTest`*. |
+| [Security](../docs/operate/security.md), [the console](../docs/operate/console.md) | `certificates`, Java and kazoo clients over TLS, DIGEST-MD5, the super user, the audit log, quotas, every `inspect`, and the console's API. |
+| [FoundationDB](../docs/operate/foundationdb.md)* | `server`, `local up`, `restore`, `backup`, `export` and `chaos`. |
+| [The benchmark](../testing/bench/README.md) | Every workload, though only one kind of `greedy` and no `--overload`. `--simulate`, `--machines`, `report`, `plot`, `bin/measure` and `bin/zookeeper-reference`. `redraw` gave the committed plots unchanged. |
+| [Contributing](../CONTRIBUTING.md), [guarantees](../docs/develop/guarantees.md) | `bin/test` for one class, `simulate`, `chaos` with `--fleet`, `--backups`, `--check` and `--trace`, `bin/fuzz`, `bin/refresh-defects` and `bin/plant-defects --check`. Of `bin/nightly`, the stages `seeds`, `fuzz` and `applications`*. |
 
 ## What was wrong
 

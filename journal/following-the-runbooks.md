@@ -28,6 +28,6 @@ It caused each incident on local clusters of one or three store nodes, with kazo
 ## Left as it is
 
 - A restore from a backup printed `Writing: 21 of 20`. One from an archive warns of what "a backup" cannot prove.
-- `setquota` saw 178 million bytes where `du` had seen 233 million. We took that for a fault, but [a new quota starts too low](../docs/compatibility.md#quotas).
+- `setquota` saw 178 million bytes where `du` had seen 233 million. We took that for a fault, but [a new quota starts too low](../docs/develop/compatibility.md#quotas).
 
 Not tried: systemd, ACLs, TLS, a full disk, the other ways to make room, `--off`, and an archive with gaps or damage.

@@ -17,7 +17,7 @@ nodes, and needs 150,000 writes a second. Its ZooKeeper stalls near 20,000. If a
 lock outlives its dead owner, two dispatchers run the same route. Its applications and clients must not change.
 
 Ten promises come before any speed. A fault may cost time, but never a right answer.
-[The guarantees](../docs/guarantees.md) state each one exactly, and entries use these names in italics.
+[The guarantees](../docs/develop/guarantees.md) state each one exactly, and entries use these names in italics.
 
 | name | promise |
 |---|---|

@@ -45,7 +45,7 @@ It does not wait while [the order log is full](order-log.md#the-log-stops-at-a-b
 
 An empty disk and a `store.nodes` of one are exactly what a new store has, so the founder of a store that has grown cannot tell by itself. Refusing to grow until its list is longer is safe, but seemed to need a restart of the only node.
 [The closing review](closing-review-of-the-store.md) added that refusal, and the node now reads its list again while it runs. The three smaller guards that we had chosen stay, for a machine whose list goes back with its disk. The founder listens for 1.25 s. We first chose 500 ms, since members call every 50, but a call to a machine that was off hangs for a second before it is made again. It stops if they get through later, and gives an old disk another store's id, because it may have led the same term as the real leader. And a client that
-knows of more members ignores it. What is left is in [the guide's limits](../docs/store.md#limits). `dev` does not wait, since its port is never the same.
+knows of more members ignores it. What is left is in [the guide's limits](../store/builtin/README.md#limits). `dev` does not wait, since its port is never the same.
 
 ### A clean restart needs no dead peer
 

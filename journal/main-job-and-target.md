@@ -11,7 +11,7 @@ from a write to its event, and no session expired. On a similar job ZooKeeper sa
 at 17,000 on one of 32 cores. Those numbers were all given.
 
 We had to turn that into a benchmark that cannot be flattered, and that a right system can pass. It is `bench fleet`,
-and [docs/benchmark.md](../docs/benchmark.md) lists its every choice.
+and [docs/benchmark.md](../testing/bench/README.md) lists its every choice.
 
 ## Options
 

@@ -51,5 +51,5 @@ We stopped tuning here. The next step that would matter is to send a guessed com
 ## Wrong guesses
 
 - We scheduled one pair of sweeps by the clock, and wiped the store while the benchmark was still auditing it. It rightly reported missing nodes. We use no figure from that pair.
-- We killed a second voter 25 s after the first, which was still touching its heap on a slow machine. The store waited for both, [as it must](../docs/store.md#when-something-fails), and clients gave up their sessions.
+- We killed a second voter 25 s after the first, which was still touching its heap on a slow machine. The store waited for both, [as it must](../store/builtin/README.md#when-something-fails), and clients gave up their sessions.
 - We expected shedding to cure a slow server at no cost. [Near saturation it made things worse](shedding.md#what-separate-machines-changed) at first.

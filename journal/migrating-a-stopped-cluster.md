@@ -54,7 +54,7 @@ A *tree* is 1,216 nodes of every persistent kind as the client reads them: data,
 | 0.5 | Does not apply | 25,651 | The same | The same | The same |
 
 A restore skips names, so its cversions were not compared. Each archive that passed was restored as the old release had left it, and again after an archiver of 0.6 had gone on in it.
-An archive of 0.4 has one time for each change, which it moves to keep the changes in order. [The guide](../docs/archive.md#filling-a-new-store) says so, and no reader can undo it. The second run allowed for that.
+An archive of 0.4 has one time for each change, which it moves to keep the changes in order. [The guide](../docs/recover/archive.md#filling-a-new-store) says so, and no reader can undo it. The second run allowed for that.
 
 The `chaos` of 0.5 also rolled a cluster to 213412f2, back and forward again, and confirmed it, among 39 node faults. Every promise held, in 291,024 answered requests. It ran with `--undisturbed=false`.
 

@@ -20,7 +20,7 @@ are given too. Each cell is a commit's mean and p99 in ms, on crowded hosts with
 | *Striped:* any three nodes log a bundle, and feed the rest | 11.9 / 31 | 26.4 / 59 | 35.4 / 214 |
 | Replicas log their own bytes, and one thin log orders them | 12.8 / 35 | 13.6 / 34 | 16.1 / 41 |
 
-We built the last, in `caba80f`. [docs/store.md](../docs/store.md) describes it. **The last commit with lanes is `cda9034`.**
+We built the last, in `caba80f`. [docs/store.md](../store/builtin/README.md) describes it. **The last commit with lanes is `cda9034`.**
 
 ### The two real stores, side by side
 

@@ -48,7 +48,7 @@ The count is made by reading the subtree and the counters at one version, and ad
 pause. Because it can be done at any time, it is done all the time, slowly, and nothing else has to be exact: racing sets, an import and a restore are all put right by the same code.
 The transaction that sets a quota counts up to a few hundred nodes itself, so that a small subtree is right from the first moment.
 
-The price is in [the list of differences](../docs/compatibility.md#quotas). The worst is that a subtree too large to read within a version's 5 s is only roughly counted until it is once quiet.
+The price is in [the list of differences](../docs/develop/compatibility.md#quotas). The worst is that a subtree too large to read within a version's 5 s is only roughly counted until it is once quiet.
 
 `QuotaComparisonTest` types 36 commands into ZooKeeper's shell, against a real ZooKeeper and against Signalbox, and compares every line.
 Once, by hand, we put a hard quota on the tree of a one-minute `chaos` run, with the audit log on. Every promise held through seven node faults, and after a restart and

@@ -33,7 +33,7 @@ itself. So all system tests exercise what is shipped, and `ReleaseTest` checks o
 `provided` sorts the jars, and `ArchitectureTest` keeps the command from using any of the tools' classes.
 
 The container image has never been built, and systemd has never run the unit. The machine had neither a container
-engine nor a running systemd, and the [guide](../docs/installing.md) says so.
+engine nor a running systemd, and the [guide](../docs/operate/install.md) says so.
 
 ## Wrong guesses
 

@@ -14,7 +14,7 @@ sets, multis, conditional sets, locks and service registrations, and a few znode
 The goal is 150,000 writes a second, with a p99 of 25 ms for writes and for reads, and of 100 ms from a write to its event.
 
 The load is offered at a fixed rate, whether or not the service keeps up, and a request is timed from when it was due. Every answer is checked.
-[benchmark.md](../docs/benchmark.md) has the details.
+[benchmark.md](../testing/bench/README.md) has the details.
 
 ## On separate machines
 
@@ -109,7 +109,7 @@ So four times the machines gave 2.6 times the peak, where the goal was 3.2.
 ## On one machine
 
 Three store nodes, four servers and the load generator shared one virtual machine with 32 cores. This is commit `daf2739`. The systems in each table took turns, and each cell has all three runs.
-No run gave a wrong answer or expired a live session. [benchmark.md](../docs/benchmark.md#workloads-that-hurt-at-scale) describes the workloads,
+No run gave a wrong answer or expired a live session. [benchmark.md](../testing/bench/README.md#workloads-that-hurt-at-scale) describes the workloads,
 and [results/one-machine](results/one-machine/README.md) has the commands and every figure.
 
 **On one machine, version 0.2 is no faster than 0.1 at the main job, and on a crowded host it is much slower.** The job had 1 million znodes here.

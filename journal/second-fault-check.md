@@ -12,7 +12,7 @@ the brief, the README and the guides promise, recorded clients while real proces
 
 | What is promised | How it was checked |
 |---|---|
-| The [ten promises](../docs/guarantees.md), lock exclusion and ACLs | By `signalbox chaos`, which rebuilds the tree from every frame. |
+| The [ten promises](../docs/develop/guarantees.md), lock exclusion and ACLs | By `signalbox chaos`, which rebuilds the tree from every frame. |
 | A session's writes take effect in order, once each, and without a gap | By the second client, described below. |
 | A read at any server shows every acknowledged write, with or without `sync` | By both. |
 | An event comes before the read that shows its change, and a persistent watch hears of every change | By both. |

@@ -24,7 +24,7 @@ are a few milliseconds wide, and need two or three faults at once. Two defects t
 ## Choice
 
 The production classes of the layer and the store run in one thread, over a simulated network, disk and clock, and one
-seed decides everything. [The guarantees](../docs/checking.md#the-simulator) describe what it does.
+seed decides everything. [The guarantees](../testing/README.md#the-simulator) describe what it does.
 
 Seeds 1 to 10,000 passed on commit e041339, in 5 minutes on 16 threads. That was 89 virtual hours, 33
 million requests and 239,000 faults, for 0.36 s of a core a seed.

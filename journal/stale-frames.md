@@ -36,7 +36,7 @@ A heartbeat that has already left cannot be recalled. It now conflicts on one ke
 missed its tick for 1.5 s. No client can write that key.
 
 A session's epoch is now the version at which its connection got it, where it used to be a count. That lets a server compare it with the time
-at which a handshake came, and with the last zxid that the handshake has seen. [The guide](../docs/keeping-the-promises.md#abandoned-handshakes) has the rules
+at which a handshake came, and with the last zxid that the handshake has seen. [The guide](../server/keeping-the-promises.md#abandoned-handshakes) has the rules
 and the two gaps that remain.
 
 The checker now makes no allowance for a server that is paused or cut off from the store. Of the 38 first cases of `AbsenceTest`, 25 failed before the change.

@@ -93,7 +93,7 @@ The host stole 2 to 6 cores from the first run of 0.4, and next to none from the
 
 ## What is open
 
-The [known issues](../README.md#known-issues) list all of it.
+The [known issues](../docs/known-issues.md) list all of it.
 
 | Where it stands | Bugs |
 |---|---|

@@ -103,7 +103,7 @@ Next, each server sends to every store node in each beat. That is half of a data
 
 ## A cut-over with 60,000 clients
 
-Five ZooKeeper servers of 6 cores served the full tree and 4,000 writes a second. The clients' connect string had their addresses and ten of ours. We followed [the guide](../docs/migrating.md#cut-over).
+Five ZooKeeper servers of 6 cores served the full tree and 4,000 writes a second. The clients' connect string had their addresses and ten of ours. We followed [the guide](../docs/migrate/from-zookeeper.md#cut-over).
 
 The import caught up in under 80 s. It ended **1.9 s** after the first of the last three servers was told to stop, with 3,142,832 nodes and 59,889 sessions. **No session expired from then on,** and no answer was wrong.
 Nearly all clients were served again within 3 s. Our servers then lost about 700 connections once more, nearly all within 20 s, which we did not trace.

@@ -23,6 +23,6 @@ In each row both clients have sent the same bytes at the same times, and need op
 | Node.js takes over T to send the requests ahead of its list. | Node.js holds no watch, and is too busy ever to ping. | The second, after T. Any other bound has the same pair. |
 
 To send the events in doubt ahead of the reply would keep the order for the first, but repeat events to the second, which is far the commoner. A mark in the session that it has once behaved unlike C would narrow the second row,
-but not end it, since Go keeps its xids when it opens a new session. Neither was built. The three are stated limits of [*event-first*](../docs/guarantees.md#event-first) and [*resumable*](../docs/guarantees.md#resumable).
+but not end it, since Go keeps its xids when it opens a new session. Neither was built. The three are stated limits of [*event-first*](../docs/develop/guarantees.md#event-first) and [*resumable*](../docs/develop/guarantees.md#resumable).
 
 **The tests.** `InterruptedWatchListTest.anOldPieceDoesNotFireASpentWatchAgain`. `LateWatchListTest.theCLibraryOfZooKeeper34IsAnsweredWithoutAPing` and `aClientThatAsksForAWholeTimeoutWithoutPingOrListHoldsNoWatch` pin who is served.

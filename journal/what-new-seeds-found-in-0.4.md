@@ -47,7 +47,7 @@ Two tests need many false conflicts, and we broke one of them for half an hour. 
 
 One seed had once shown ephemerals a second late while a server's reads were held. No new seed did. So we ran 200 with only that fault and lost racks, and with every second read held for up to a second. One was 3.2 s late.
 Its session had too many nodes for one step, and such a cleanup makes its reads one after another. The server kept its slice, since `StuckReads` gives way only for a read that is a second slower than a tick.
-Hedging every slow read might mend it, but would copy large reads on a store that is slow already. We did not try that, and it stays a [known issue](../README.md#known-issues).
+Hedging every slow read might mend it, but would copy large reads on a store that is slow already. We did not try that, and it stays a [known issue](../docs/known-issues.md).
 
 ## The planted defects
 

@@ -223,4 +223,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The nodes of {{ $labels.cluster }} run different versions."
-          description: "Finish the upgrade, or roll it back: see docs/upgrading.md."
+          description: "Finish the upgrade, or roll it back: see docs/operate/upgrade.md."

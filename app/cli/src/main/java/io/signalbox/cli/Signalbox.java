@@ -63,7 +63,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "  chaos         Harms a cluster under load, and checks each promise."
     })
 public final class Signalbox {
-  private static final List<Class<?>> COMMANDS =
+  static final List<Class<?>> COMMANDS =
       List.of(
           DevCommand.class,
           StoreCommand.class,

@@ -26,9 +26,13 @@ import org.junit.jupiter.api.io.TempDir;
 /** Keeps the guides and the journal from pointing at things that have moved or gone. */
 class DocumentsTest {
   private static final Path ROOT = Path.of("../..");
+  private static final Path DOCS = ROOT.resolve("docs");
   private static final Path JOURNAL = ROOT.resolve("journal");
 
   private static final Pattern WORD = Pattern.compile("\\w+");
+
+  private static final Pattern PAGE_NAME =
+      Pattern.compile("\\b(docs/[\\w/-]+\\.md)(?:#([\\w-]+))?");
 
   /** A class of two words or more, or a method of five. Shorter names are seldom ours. */
   private static final Pattern JAVA_NAME =
@@ -37,7 +41,7 @@ class DocumentsTest {
   @Test
   void everyRelativeLinkLeadsToAFileAndItsHeading() throws IOException {
     List<String> broken = new ArrayList<>();
-    for (Path page : pagesIn(ROOT, ROOT.resolve("docs"), JOURNAL)) {
+    for (Path page : Stream.concat(guides().stream(), pagesBelow(JOURNAL).stream()).toList()) {
       brokenLinks(page).forEach(link -> broken.add(page + ": " + link));
     }
     assertThat(broken).isEmpty();
@@ -48,10 +52,33 @@ class DocumentsTest {
   void everyClassAndTestThatAGuideNamesIsInTheSources() throws IOException {
     Set<String> known = wordsOfTheSources();
     List<String> unknown = new ArrayList<>();
-    for (Path page : pagesIn(ROOT, ROOT.resolve("docs"))) {
+    for (Path page : guides()) {
       unknownNames(page, known).forEach(name -> unknown.add(page + ": " + name));
     }
     assertThat(unknown).isEmpty();
+  }
+
+  @Test
+  void everyPageOfTheManualIsInItsContents() throws IOException {
+    Path contents = DOCS.resolve("README.md");
+    List<Path> listed = links(contents).map(link -> DOCS.resolve(link.split("#", -1)[0])).toList();
+
+    assertThat(pagesBelow(DOCS)).filteredOn(page -> !page.equals(contents)).isSubsetOf(listed);
+  }
+
+  @Test
+  void everyPageThatASourceOrAPackagedFileNamesExists() throws IOException {
+    List<Path> files = new ArrayList<>(sources());
+    files.addAll(filesBelow(ROOT.resolve("packaging")));
+    for (Path file : files) {
+      for (MatchResult name : PAGE_NAME.matcher(Files.readString(file)).results().toList()) {
+        Path page = ROOT.resolve(name.group(1));
+        assertThat(page).as("named by %s", file).exists();
+        if (name.group(2) != null) {
+          assertThat(anchors(page)).as("named by %s", file).contains(name.group(2));
+        }
+      }
+    }
   }
 
   @Test
@@ -153,15 +180,39 @@ class DocumentsTest {
     return pages;
   }
 
+  /** The manual, and the pages that lie beside the code which they describe. */
+  private static List<Path> guides() throws IOException {
+    List<Path> pages = new ArrayList<>(pagesBelow(DOCS));
+    pages.addAll(pagesIn(ROOT, ROOT.resolve("server"), ROOT.resolve("testing")));
+    for (String module : modules()) {
+      pages.addAll(pagesIn(ROOT.resolve(module)));
+    }
+    return pages;
+  }
+
+  private static List<Path> pagesBelow(Path folder) throws IOException {
+    return filesBelow(folder).stream().filter(file -> file.toString().endsWith(".md")).toList();
+  }
+
+  private static List<Path> filesBelow(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files.filter(Files::isRegularFile).sorted().toList();
+    }
+  }
+
   /** Only the folders of sources are walked, since other tests make and delete files meanwhile. */
+  private static List<Path> sources() throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (String module : modules()) {
+      files.addAll(filesBelow(ROOT.resolve(module).resolve("src")));
+    }
+    return files.stream().filter(file -> file.toString().endsWith(".java")).toList();
+  }
+
   private static Set<String> wordsOfTheSources() throws IOException {
     Set<String> words = new HashSet<>();
-    for (String module : modules()) {
-      try (Stream<Path> files = Files.walk(ROOT.resolve(module).resolve("src"))) {
-        for (Path file : files.filter(it -> it.toString().endsWith(".java")).toList()) {
-          WORD.matcher(Files.readString(file)).results().forEach(it -> words.add(it.group()));
-        }
-      }
+    for (Path file : sources()) {
+      WORD.matcher(Files.readString(file)).results().forEach(it -> words.add(it.group()));
     }
     return words;
   }

@@ -160,7 +160,7 @@ final class ZooKeeperStop implements AutoCloseable {
           "not cutting over, and the store is not served: "
               + unknownCommit.get()
               + (knowsMembers() ? "" : ", and the ensemble's members are not known")
-              + ". Start the whole ensemble again, and follow its leader as docs/migrating.md says");
+              + ". Start the whole ensemble again, and follow its leader as docs/migrate/from-zookeeper.md says");
     }
   }
 

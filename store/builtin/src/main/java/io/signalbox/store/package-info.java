@@ -1,6 +1,7 @@
 /**
  * The built-in store. {@link StoreNode} is one node of it, {@link StoreClient} is how a server uses
- * it, and {@link StoreOperator} is how a command asks after it. docs/store.md gives the design.
+ * it, and {@link StoreOperator} is how a command asks after it. store/builtin/README.md gives the
+ * design.
  */
 @NullMarked
 package io.signalbox.store;

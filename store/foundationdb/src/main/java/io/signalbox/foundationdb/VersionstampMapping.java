@@ -114,7 +114,7 @@ record VersionstampMapping(long base, long origin) implements VersionstampFormat
       throw new FoundationDbException(
           "FoundationDB put more than %d transactions in one batch, which zxids cannot tell apart:"
                   .formatted(MAX_BATCH)
-              + " see docs/foundationdb.md");
+              + " see docs/operate/foundationdb.md");
     }
     return first + ((long) place << SLOT_BITS);
   }
@@ -124,13 +124,13 @@ record VersionstampMapping(long base, long origin) implements VersionstampFormat
       throw new FoundationDbException(
           "FoundationDB's version, %d, is below the one at which this tree began, %d: were its keys"
                   .formatted(version, base)
-              + " copied from another cluster? See docs/foundationdb.md");
+              + " copied from another cluster? See docs/operate/foundationdb.md");
     }
     if (!covers(version)) {
       throw new FoundationDbException(
           "FoundationDB's version, %d, is too far past the one at which this tree began, %d, for"
                   .formatted(version, base)
-              + " a zxid: was 'versionepoch commit' run? See docs/foundationdb.md");
+              + " a zxid: was 'versionepoch commit' run? See docs/operate/foundationdb.md");
     }
     return origin + ((version - base) << LOW_BITS);
   }

@@ -1,5 +1,5 @@
 /**
- * {@code signalbox bench}. {@link BenchCommand} lists the workloads, and docs/benchmark.md explains
- * them.
+ * {@code signalbox bench}. {@link BenchCommand} lists the workloads, and testing/bench/README.md
+ * explains them.
  */
 package io.signalbox.bench;

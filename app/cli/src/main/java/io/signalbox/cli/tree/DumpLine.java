@@ -25,7 +25,7 @@ import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.jspecify.annotations.Nullable;
 
-/** A node as one line of JSON, which docs/tree.md describes. Defaults are left out. */
+/** A node as one line of JSON, which docs/operate/tree.md describes. Defaults are left out. */
 final class DumpLine {
   /** In the order of their bits. */
   private static final String PERMISSIONS = "rwcda";

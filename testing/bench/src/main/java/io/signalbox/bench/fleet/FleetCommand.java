@@ -22,7 +22,7 @@ import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** The main job. docs/benchmark.md gives the reason for each default. */
+/** The main job. testing/bench/README.md gives the reason for each default. */
 @Command(
     name = "fleet",
     description = "The main job: a fleet's locks, discovery and small state updates.")

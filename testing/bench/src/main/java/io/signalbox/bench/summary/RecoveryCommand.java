@@ -22,7 +22,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** {@code signalbox bench recovery}. docs/benchmark.md explains its columns. */
+/** {@code signalbox bench recovery}. testing/bench/README.md explains its columns. */
 @Command(name = "recovery", description = "Prints what each fault cost a run of 'fleet --of-peak'.")
 public final class RecoveryCommand implements Runnable {
   private static final Pattern MARK = Pattern.compile("\\s*(\\d+(?:\\.\\d+)?)\\s(.+?)(?:: +(.*))?");

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Moving from a real ZooKeeper, as docs/migrating.md says to. */
+/** Moving from a real ZooKeeper, as docs/migrate/from-zookeeper.md says to. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @SuppressWarnings("try") // ZooKeeper's close can be interrupted.
 class ImportTest {

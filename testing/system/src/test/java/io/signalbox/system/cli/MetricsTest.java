@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MetricsTest {
-  private static final Path REFERENCE = Path.of("../../docs/reference.md");
+  private static final Path REFERENCE = Path.of("../../docs/reference/metrics.md");
 
   private LocalCluster cluster;
   private Probes probes;

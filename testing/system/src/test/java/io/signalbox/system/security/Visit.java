@@ -30,7 +30,10 @@ final class Visit {
     return new ZKClientConfig();
   }
 
-  /** As docs/security.md tells users to. With no directory of its own it shows no certificate. */
+  /**
+   * As docs/operate/security.md tells users to. With no directory of its own it shows no
+   * certificate.
+   */
   static ZKClientConfig tls(Path authority, Path own) {
     var settings = new ZKClientConfig();
     settings.setProperty("zookeeper.client.secure", "true");
