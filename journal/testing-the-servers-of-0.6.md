@@ -41,7 +41,7 @@ To count exactly would take one line. But such a store would then put off the de
 
 ### A spent watch of Go fired again
 
-This is open too. `simulate --seed 5 --cut-over MOVE`, which `CutOverTest` runs, repeated an event after these fixes. The move has no part in it. The session's first connection ended before any reply, so no server had noted that its client is Go, and later a request came ahead of a list that looked full. [Another seed had shown the same](breaking-the-one-sync.md). The guide names that case, but the checker does not allow it. Later commits changed that seed's timing, so it passes now, but the fault stays. `WatchListTest.soDoesGoWhoseFirstConnectionEndedBeforeAnyReply` shows it without a seed, and is expected to fail. The same steps pass if the first connection has had a reply.
+This has [since been fixed](bug-go-went-unmarked.md). `simulate --seed 5 --cut-over MOVE`, which `CutOverTest` runs, repeated an event after these fixes. The move has no part in it. The session's first connection ended before any reply, so no server had noted that its client is Go, and later a request came ahead of a list that looked full. [Another seed had shown the same](breaking-the-one-sync.md). The guide names that case, but the checker does not allow it. Later commits changed that seed's timing, so it passes now, but the fault stays. `WatchListTest.soDoesGoWhoseFirstConnectionEndedBeforeAnyReply` shows it without a seed, and is expected to fail. The same steps pass if the first connection has had a reply.
 
 ## What held
 

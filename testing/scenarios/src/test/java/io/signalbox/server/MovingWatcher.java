@@ -61,12 +61,25 @@ abstract class MovingWatcher {
 
   /** Gives the watcher a new session, whose first frames show the server which library it is. */
   void beginLike(Library library) {
+    openSessionLike(library);
+    watcher.must(exists("/", false));
+  }
+
+  /** The same, but its first connection ends before any server has seen a call. */
+  void beginOnASecondConnection(Library library, int lostCalls) {
+    openSessionLike(library);
+    watcher.cut();
+    watcher.lastZxid = 0;
+    watcher.xids += lostCalls;
+    assertThat(watcher.connect(1)).isTrue();
+  }
+
+  private void openSessionLike(Library library) {
     watcher.cut();
     watcher.session = 0;
     watcher.likeGo = true;
     watcher.xids = library == Library.NODE ? -1 : 0;
     assertThat(watcher.connect(1)).isTrue();
-    watcher.must(exists("/", false));
   }
 
   enum Library {

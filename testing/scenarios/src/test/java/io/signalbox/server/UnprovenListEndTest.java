@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Whatever a server guesses of a list of watches that has yet to come, no reply passes an event.
@@ -252,6 +253,40 @@ class UnprovenListEndTest extends MovingWatcher {
     beginLike(Library.NODE);
     watcher.must(get("/b", true));
     comeBackWithASpentWatch();
+    assertAFullListIsAnsweredInTurn();
+  }
+
+  @Test
+  void norIfItsFirstConnectionEndedBeforeItsFirstCall() {
+    beginOnASecondConnection(Library.NODE, 0);
+    watcher.must(get("/b", true));
+    comeBackWithASpentWatch();
+    assertAFullListIsAnsweredInTurn();
+  }
+
+  @Test
+  @ExpectedToFail(value = "It sends what Go does", withExceptions = AssertionError.class)
+  void norIfItsFirstCallWasLost() {
+    beginOnASecondConnection(Library.NODE, 1);
+    watcher.must(get("/b", true));
+    comeBackWithASpentWatch();
+    assertAFullListIsAnsweredInTurn();
+  }
+
+  @Test
+  void thatWrongGuessIsNotMadeAgainWhenItHasHungUp() {
+    beginOnASecondConnection(Library.NODE, 1);
+    watcher.must(get("/b", true));
+    comeBackWithASpentWatch();
+    watcher.send(get("/a", false));
+    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
+    watcher.cut();
+
+    watcher.connect(0);
+    assertAFullListIsAnsweredInTurn();
+  }
+
+  private void assertAFullListIsAnsweredInTurn() {
     watcher.frames.clear();
 
     int read = watcher.send(get("/a", false));

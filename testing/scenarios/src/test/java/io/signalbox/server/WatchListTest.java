@@ -509,17 +509,10 @@ class WatchListTest extends MovingWatcher {
     assertThat(watcher.events()).last().isEqualTo("CREATED /y");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Only a session's first connection can show that its client is Go",
-      withExceptions = AssertionError.class)
-  void soDoesGoWhoseFirstConnectionEndedBeforeAnyReply() {
-    watcher.cut();
-    watcher.session = 0;
-    watcher.likeGo = true;
-    watcher.connect(1);
-    watcher.cut();
-    watcher.connect(1);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void soDoesGoWhoseFirstConnectionEndedBeforeAnyReply(int lostCalls) {
+    beginOnASecondConnection(Library.GO, lostCalls);
     watcher.outcomes(get("/a", true), exists("/x", true));
     writer.must(create("/x", PERSISTENT));
     loseTheConnection(true);

@@ -160,6 +160,15 @@ public final class ClientTraits {
     return first.xid() == 0;
   }
 
+  /**
+   * Whether a client that may list late, and makes this call before it has had any reply, is likely
+   * to bear one out of turn. It is Go, unless it is Node.js and has lost calls with an earlier
+   * connection (journal/bug-go-went-unmarked.md).
+   */
+  public static boolean likelyMatchesByXid(Call first) {
+    return first.xid() != 0 && !(first.request() instanceof Request.Auth);
+  }
+
   /** Of the clients that list their watches late, only Go bears a reply out of turn. */
   public boolean matchesRepliesByXid() {
     return has(SHORT_HANDSHAKE) && !mayBeNode();

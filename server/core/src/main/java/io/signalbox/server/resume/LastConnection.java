@@ -140,7 +140,15 @@ final class LastConnection {
   }
 
   boolean mayAnswerAhead(ClientTraits traits) {
-    return (first != null && first.matchesByXid()) || traits.matchesRepliesByXid();
+    return traits.matchesRepliesByXid()
+        || (first != null && (first.matchesByXid() || isWorthATry(first)));
+  }
+
+  /** If the guess is wrong, the client hangs up, and comes back without having had a reply. */
+  private boolean isWorthATry(Notes left) {
+    return left.likelyMatchesByXid()
+        && !left.dropsSpareEvents()
+        && left.cutListZxid() < identity.lastZxidSeen();
   }
 
   /** Whether the client's library hides an event for a watch that it does not hold. */

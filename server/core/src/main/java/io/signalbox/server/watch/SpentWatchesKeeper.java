@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  * since a server that crashes cannot do that, when the client falls idle.
  *
  * <p>It likewise hands on that the client drops spare events or else bears a reply out of turn,
- * which mostly only a session's first connection can see, and that Go has begun a list of several
+ * which mostly only a session's first call can show, and that Go has begun a list of several
  * pieces.
  */
 public final class SpentWatchesKeeper {
@@ -38,6 +38,7 @@ public final class SpentWatchesKeeper {
   public record Notes(
       Optional<SpentWatches> tally,
       boolean matchesByXid,
+      boolean likelyMatchesByXid,
       boolean dropsSpareEvents,
       long cutListZxid) {}
 
@@ -66,10 +67,8 @@ public final class SpentWatchesKeeper {
     this.connection = watcher.identity.fence();
     this.lastZxidSeen = watcher.identity.handshake().lastZxidSeen();
     this.watches = watcher.watches;
-    this.stage =
-        !watcher.identity.isResumed() && client.traits().mayListLate()
-            ? Stage.FIRST_CALL
-            : Stage.OPEN;
+    boolean hasHadReply = watcher.identity.isResumed() && lastZxidSeen > 0;
+    this.stage = !hasHadReply && client.traits().mayListLate() ? Stage.FIRST_CALL : Stage.OPEN;
     this.minIntervalNanos = watcher.identity.timeoutNanos() / 3;
     this.nextAllowedNanos = context.loop().nowNanos();
   }
@@ -87,6 +86,7 @@ public final class SpentWatchesKeeper {
                 new Notes(
                     view.get(table.tally(session)),
                     view.get(table.matchesByXid(session)),
+                    view.get(table.likelyMatchesByXid(session)),
                     view.get(table.dropsSpareEvents(session)),
                     view.get(table.cutList(session))),
             done);
@@ -113,6 +113,8 @@ public final class SpentWatchesKeeper {
       update.add(0, into -> marks.noteMatchesByXid(connection.session(), into));
     } else if (client.nextCall() instanceof Call first && ClientTraits.dropsSpareEvents(first)) {
       update.add(0, into -> marks.noteDropsSpareEvents(connection.session(), into));
+    } else if (client.nextCall() instanceof Call first && ClientTraits.likelyMatchesByXid(first)) {
+      update.add(0, into -> marks.noteLikelyMatchesByXid(connection.session(), into));
     } else {
       return false;
     }

@@ -336,6 +336,9 @@ class StoredBytesTest {
         "The mark of a list in pieces",
         into -> tables.unconfirmed().noteCutList(SESSION, OLD_ZXID, into));
     show("The mark of Node.js", into -> tables.unconfirmed().noteDropsSpareEvents(SESSION, into));
+    show(
+        "The mark of what is likely Go",
+        into -> tables.unconfirmed().noteLikelyMatchesByXid(SESSION, into));
     var earlier = new SpentWatches.Earlier(3, 4, List.of(new SpentWatches.Gone(6, 7)));
     byte[] filter = SpentWatches.filterOf(List.of(Watch.data("/a")), 0);
     SpentWatches tally = new SpentWatches(5, true, OLD_ZXID, filter, earlier);

@@ -41,11 +41,12 @@ public final class UnconfirmedEvents {
   private static final byte LOST = 'c';
   private static final byte SHED = 'd';
 
-  /** These three begin with a zero, since older servers take an unknown mark for a loss. */
+  /** These four begin with a zero, since older servers take an unknown mark for a loss. */
   private static final byte BY_XID = 'g';
 
   private static final byte CUT_LIST = 'h';
   private static final byte DROPS_SPARE_EVENTS = 'i';
+  private static final byte LIKELY_BY_XID = 'j';
 
   /** A tally has room for two counts that servers of 0.3 go by. This tells them of none. */
   private static final long NO_COUNTS = 0xffffffff_00000000L;
@@ -159,6 +160,15 @@ public final class UnconfirmedEvents {
 
   public RangeRead<Boolean> matchesByXid(long session) {
     return hasMark(session, BY_XID);
+  }
+
+  /** The same, though its first calls may have been lost, which leaves a doubt. */
+  public void noteLikelyMatchesByXid(long session, TransactionBuilder into) {
+    mark(session, LIKELY_BY_XID, 0, into);
+  }
+
+  public RangeRead<Boolean> likelyMatchesByXid(long session) {
+    return hasMark(session, LIKELY_BY_XID);
   }
 
   /** The session's client hides an event for a watch that it does not hold. */
