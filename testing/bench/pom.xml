@@ -44,10 +44,16 @@
       <groupId>io.signalbox</groupId>
       <artifactId>signalbox-server</artifactId>
     </dependency>
+    <!-- The survey's clients. bin/measure fetches these two, and they do not ship. -->
     <dependency>
       <groupId>org.apache.zookeeper</groupId>
       <artifactId>zookeeper</artifactId>
-      <scope>test</scope>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.curator</groupId>
+      <artifactId>curator-recipes</artifactId>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>io.dropwizard.metrics</groupId>

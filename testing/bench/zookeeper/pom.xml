@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The jars that bin/zookeeper-reference runs. This is no module: none of them ships with Signalbox. -->
+<!-- The jars of bin/zookeeper-reference and the survey. This is no module: none of them ships with Signalbox. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.signalbox</groupId>
@@ -30,6 +30,11 @@
       <groupId>org.xerial.snappy</groupId>
       <artifactId>snappy-java</artifactId>
       <version>1.1.10.12</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.curator</groupId>
+      <artifactId>curator-recipes</artifactId>
+      <version>5.9.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import picocli.CommandLine.ParameterException;
 
 /** Where {@code bin/measure} begins. */
@@ -31,8 +32,12 @@ public final class Measure {
     }
 
     Cluster cluster(Path dir) throws IOException {
-      if (options.tls && OTHERS.contains(system)) {
-        throw new Failure("--tls is only for Signalbox.");
+      boolean isSurvey = options.runs().stream().allMatch(Survey::is) && !system.equals("floor");
+      if (options.tls && OTHERS.contains(system) && !isSurvey) {
+        throw new Failure("--tls is only for Signalbox, or for a survey of ZooKeeper.");
+      }
+      if (options.sasl && !isSurvey) {
+        throw new Failure("--sasl is only for a survey of Signalbox or ZooKeeper.");
       }
       return switch (system) {
         case "zookeeper" -> new ZooKeeperCluster(dir, options);
@@ -146,14 +151,15 @@ public final class Measure {
     }
     Summary summary = new Summary();
     for (int run = 1; run <= options.runs().size(); run++) {
+      if (Survey.is(options.runs().get(run - 1))) {
+        Survey.compare(resultsOf(dir, 0, run, options), resultsOf(dir, 1, run, options))
+            .forEach(summary::add);
+        continue;
+      }
       List<String> results = new ArrayList<>();
       for (int side = 0; side < sides.size(); side++) {
-        for (int turn = 1; turn <= options.turns; turn++) {
-          Path result = Trial.resultOf(dir.resolve(side + "-" + turn), run);
-          if (Files.exists(result)) {
-            results.add(
-                "%d: %s=%s".formatted(side + 1, labels.get(side).replace('=', ' '), result));
-          }
+        for (Path result : resultsOf(dir, side, run, options)) {
+          results.add("%d: %s=%s".formatted(side + 1, labels.get(side).replace('=', ' '), result));
         }
       }
       if (!results.isEmpty()) {
@@ -162,6 +168,13 @@ public final class Measure {
     }
     summary.print(dir);
     return worst;
+  }
+
+  private static List<Path> resultsOf(Path dir, int side, int run, Options options) {
+    return IntStream.rangeClosed(1, options.turns)
+        .mapToObj(turn -> Trial.resultOf(dir.resolve(side + "-" + turn), run))
+        .filter(Files::exists)
+        .toList();
   }
 
   private static void delete(Path dir) throws IOException {

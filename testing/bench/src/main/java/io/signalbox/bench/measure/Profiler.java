@@ -25,6 +25,20 @@ record Profiler(List<Cluster.Node> nodes, Path dir) {
     return nodes.stream().map(this::fileOf).toList();
   }
 
+  void startStacks() throws IOException {
+    Files.createDirectories(dir);
+    Program.runAll(
+        nodes.stream().map(node -> tell(node, "start,event=cpu,interval=1ms,threads")).toList());
+  }
+
+  void stopStacks() {
+    String order = "stop,collapsed,threads,file=";
+    Program.runAll(
+        nodes.stream()
+            .map(node -> tell(node, order + dir.resolve(node.name() + ".stacks")))
+            .toList());
+  }
+
   private String fileOf(Cluster.Node node) {
     return dir.resolve(node.name() + ".jfr").toString();
   }

@@ -1,6 +1,7 @@
 package io.signalbox.bench.measure;
 
 import io.signalbox.runtime.Address;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Gatherers;
@@ -13,12 +14,15 @@ record SignalboxCluster(Path dir, Path launcher, Options options) implements Clu
   private static final int HTTP_COLUMN = 5;
 
   @Override
-  public void up() {
+  public void up() throws IOException {
     Program up =
         local("up", "--port", options.port, "--stores", options.stores)
             .with(List.of("--servers", options.servers(4)))
             .with(options.tls ? List.of("--tls") : List.of());
     options.settings.forEach(setting -> up.with(List.of("--set", setting)));
+    if (options.sasl) {
+      up.with(List.of("--set", "auth.jaas-file=" + new Security(dir, options).serverJaas()));
+    }
     up.run();
     IntStream.rangeClosed(1, options.tenants)
         .mapToObj(this::setLimit)

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import io.signalbox.bench.summary.LedgerCommand;
 import io.signalbox.bench.summary.RecoveryCommand;
 import io.signalbox.bench.summary.SummaryCommand;
+import io.signalbox.bench.survey.Figures;
 import io.signalbox.runtime.Address;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -66,6 +67,8 @@ final class Trial {
         restart(isInterrupted);
       } else if (run.startsWith(READERS)) {
         worst = Math.max(worst, measureReaders(number, run.substring(READERS.length()).strip()));
+      } else if (Survey.is(run)) {
+        worst = Math.max(worst, survey(number, Options.wordsOf(run)));
       } else if (run.equals("backup")) {
         worst = Math.max(worst, backUp());
       } else {
@@ -107,6 +110,24 @@ final class Trial {
     summary.add(
         "== %s: backup: exit %d after %d s: %s".formatted(system, status, seconds, said.getLast()));
     Files.deleteIfExists(file);
+    return status;
+  }
+
+  /** With --ledger it leaves each node's stacks, in the collapsed form of flame graphs. */
+  private int survey(int number, List<String> run) throws IOException {
+    Path result = resultOf(dir, number);
+    Profiler profiler =
+        new Profiler(options.ledger ? nodes : List.of(), dir.resolve("run-" + number));
+    profiler.startStacks();
+    int status =
+        Survey.program(cluster, options, nodes, run.subList(1, run.size()))
+            .with(List.of("--output", result))
+            .follow(System.out::println);
+    profiler.stopStacks();
+    summary.add("== %s: exit %d: %s".formatted(system, status, Figures.HEADING));
+    if (Files.exists(result)) {
+      Figures.read(result).forEach(figures -> summary.add(figures.line()));
+    }
     return status;
   }
 

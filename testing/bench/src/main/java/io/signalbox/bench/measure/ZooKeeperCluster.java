@@ -9,9 +9,12 @@ import java.util.List;
 /** An ensemble of {@code bin/zookeeper-reference}. A node is named after its mode. */
 record ZooKeeperCluster(Path dir, Options options) implements Cluster {
   @Override
-  public void up() {
+  public void up() throws IOException {
     reference("up", "--port", options.port, "--servers", options.servers(3))
         .with(options.heap == null ? List.of() : List.of("--heap", options.heap))
+        .with(options.tls ? List.of("--set", "sslQuorum=true") : List.of())
+        .javaOptions(
+            "ZOOKEEPER_JAVA_OPTS", String.join(" ", new Security(dir, options).forZooKeeper()))
         .run();
   }
 
