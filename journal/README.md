@@ -677,6 +677,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [ClickHouse Keeper's requests](clickhouse-keepers-requests.md), and [listing with a cursor](listing-with-a-cursor.md)
 - [Subscribers beside their node](subscribers-beside-their-node.md), and what each of a write's queries and conflicts is for
 - [What an event writes](what-an-event-writes.md), and why its body is still stored twice
+- [A required login](a-required-login.md), as one more hold at the gate
 
 ## The bugs of version 0.5
 

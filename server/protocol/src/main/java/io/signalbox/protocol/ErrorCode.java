@@ -25,6 +25,8 @@ public enum ErrorCode {
   AUTH_FAILED(-115),
   NO_WATCHER(-121),
   RECONFIG_DISABLED(-123),
+  /** ZooKeeper's SESSIONCLOSEDREQUIRESASLAUTH. Only the connection is closed, there as here. */
+  LOGIN_REQUIRED(-124),
   /** Only for a hard quota: some clients from before ZooKeeper 3.7 stop for good at it. */
   QUOTA_EXCEEDED(-125);
 

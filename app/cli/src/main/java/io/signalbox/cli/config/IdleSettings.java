@@ -32,6 +32,7 @@ public final class IdleSettings {
 
   private static final List<Setting<?>> OF_SASL =
       List.of(
+          SecuritySettings.AUTH_REQUIRE_LOGIN,
           SecuritySettings.AUTH_SUPER_USERS,
           SecuritySettings.AUTH_KERBEROS_REMOVE_HOST,
           SecuritySettings.AUTH_KERBEROS_REMOVE_REALM);

@@ -50,6 +50,19 @@ public final class SecuritySettings {
               + " DIGEST-MD5, or both.");
 
   /**
+   * Keeps strangers out without certificates. It is off because every client then needs a SASL
+   * login. Turn it on once all have one. A request of a client that has logged in costs nothing
+   * more. See journal/a-required-login.md.
+   */
+  public static final Setting<Boolean> AUTH_REQUIRE_LOGIN =
+      Setting.reloadable(
+          "auth.require-login",
+          Values::flag,
+          "false",
+          "Serves only clients that have logged in by SASL, or as the super user, as ZooKeeper's"
+              + " sessionRequireClientSASLAuth.");
+
+  /**
    * Lets one ACL cover a service on all its hosts. It is off, as in ZooKeeper, because those hosts
    * then share their rights. Turn it on if your ACLs name users without hosts. Nothing was
    * measured. See journal/kerberos.md.
@@ -160,7 +173,7 @@ public final class SecuritySettings {
           Values.oneOf("local-or-login", "login", "off"),
           "login",
           "Who may use a server's web console: local-or-login lets in its own machine without a"
-              + " password unless clients need certificates, login asks everyone for one, and off serves no console."
+              + " password unless clients need certificates or logins, login asks everyone for one, and off serves no console."
               + " For dev and local the default is local-or-login.");
 
   /**

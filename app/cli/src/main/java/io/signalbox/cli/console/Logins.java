@@ -75,7 +75,9 @@ final class Logins {
               .filter(it -> it.length() <= MAX_TAB_LENGTH)
               .map(it -> new Tab(it, offer)));
     }
-    if (trustsLoopback && isFromThisMachine(peer, headers)) {
+    if (trustsLoopback
+        && !users.get().secrets().requiresLogin()
+        && isFromThisMachine(peer, headers)) {
       return new Viewer(Optional.empty(), PasswordCheck.anonymous(peer.getHostAddress()));
     }
     throw new Refusal(Refusal.UNAUTHORIZED, "log in first");

@@ -14,7 +14,7 @@ public final class ServerMeters {
       """
       absences: Times that this server came back from a pause, or from being cut off from the store.
       audit.lost: Events that could not be written to the audit log.
-      auth.failed: Logins that failed.
+      auth.failed: Logins that failed, and requests that were refused for lack of one.
       batches.abandoned: Batches of writes that were sent again because their first try was given up.
       batches.forwarded: Batches of writes sent to the other server that owns a contended node.
       batches.redirected: Batches of writes that found their node contended, and were routed anew.

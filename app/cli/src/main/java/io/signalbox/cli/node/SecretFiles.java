@@ -28,7 +28,8 @@ final class SecretFiles {
             modules.stream()
                 .filter(module -> module.getLoginModuleName().endsWith("Krb5LoginModule"))
                 .findFirst()
-                .map(module -> kerberos(module, configuration)));
+                .map(module -> kerberos(module, configuration)),
+            configuration.get(SecuritySettings.AUTH_REQUIRE_LOGIN));
     if (jaasFile.isPresent() && secrets.saslPasswords().isEmpty() && secrets.kerberos().isEmpty()) {
       throw new CommandFailure(
           jaasFile.get()

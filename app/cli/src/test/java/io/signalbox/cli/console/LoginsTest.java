@@ -50,6 +50,14 @@ class LoginsTest {
   }
 
   @Test
+  void norDoesThisMachineWhileClientsMustLogIn() {
+    var secrets = new Secrets(Optional.empty(), Set.of(), Map.of(), Optional.empty(), true);
+    var strict = new Logins(() -> new PasswordCheck(secrets, List.of()), true, () -> now);
+
+    assertThat(status(strict, HERE, headers("Host", "localhost:7000"))).isEqualTo(401);
+  }
+
+  @Test
   void eachKindOfUserGetsTheIdsThatAClientWould() {
     assertThat(logins.identify(AFAR, offering("ops:secret")).ids())
         .hasToString("[ip:10.1.2.3, digest:ops]");

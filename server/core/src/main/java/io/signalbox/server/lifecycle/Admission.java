@@ -407,6 +407,7 @@ public final class Admission {
   }
 
   private void holdAsNeeded(ManagedConnection connection, SessionAttach.Grant grant) {
+    connection.requireLogin();
     if (grant.firstEpoch() != 0) {
       connection.holdFor(
           Hold.ABANDONED_PLACES, places.new Newcomer(connection, grant.firstEpoch()));

@@ -91,6 +91,8 @@ public final class ConnectionRegistry {
       boolean mayLogIn = each.phase().isAttaching() || each.isServing();
       if (mayLogIn && !each.login().survives(next.secrets())) {
         each.end(Ending.LOGIN_REVOKED);
+      } else if (each.isServing()) {
+        each.requireLogin();
       }
     }
   }

@@ -16,6 +16,7 @@ import io.signalbox.server.client.ClientTraits;
 import io.signalbox.server.report.LoadCount;
 import io.signalbox.server.schema.events.Change;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -340,6 +341,29 @@ public abstract class Connection extends Gate implements Link.Receiver, ServingC
     if (isServing() && !credentials.equals(before)) {
       noteLogin();
     }
+  }
+
+  /** Has it serve nothing before a login, if that is required, and wait only so long for one. */
+  public final void requireLogin() {
+    if (login().isMissing() && !isHeldFor(Hold.MISSING_LOGIN)) {
+      holdFor(Hold.MISSING_LOGIN);
+      serving
+          .loop()
+          .schedule(
+              Duration.ofNanos(lease().timeoutNanos()),
+              () -> {
+                if (lacksLogin()) {
+                  end(Ending.TIMED_OUT);
+                }
+              });
+    }
+  }
+
+  final boolean lacksLogin() {
+    if (isHeldFor(Hold.MISSING_LOGIN) && !login().isMissing()) {
+      release(Hold.MISSING_LOGIN);
+    }
+    return isHeldFor(Hold.MISSING_LOGIN);
   }
 
   public final Login login() {

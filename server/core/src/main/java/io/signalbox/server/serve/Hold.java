@@ -2,7 +2,7 @@ package io.signalbox.server.serve;
 
 /**
  * All that can hold a connection's calls back at its {@link Gate}, in the order in which it is
- * asked. The first three stop any call. The others have a {@link Check}, for reads and writes.
+ * asked. The first four stop any call. The others have a {@link Check}, for reads and writes.
  */
 public enum Hold {
   /** Its session is being ended, which each further write would abort. */
@@ -11,6 +11,8 @@ public enum Hold {
   WATCHER(1 << 1),
   /** A login is being checked. */
   LOGIN(1 << 2),
+  /** A login is required, and all that its client may do until then is to log in or to close. */
+  MISSING_LOGIN(1 << 8),
   /** A listing might show a new session a lock's node that its client left in an earlier one. */
   ABANDONED_PLACES(1 << 3),
   /** The clients of a lost history may still trust their locks. */

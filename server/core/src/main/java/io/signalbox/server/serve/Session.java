@@ -158,7 +158,24 @@ public final class Session extends StepQueue implements CallHandler {
         connection.release(Hold.WATCHER);
       }
     }
-    return connection.isHeldFor(Hold.LOGIN);
+    return connection.isHeldFor(Hold.LOGIN) || (connection.lacksLogin() && holdsStranger());
+  }
+
+  /**
+   * The refusal has no zxid, which would make its client pass over events once it has logged in.
+   */
+  private boolean holdsStranger() {
+    if (isIdle() && connection.nextCall() instanceof Call call && connection.isReady()) {
+      if (call.request() instanceof Request.Proof || call.request() instanceof Request.Close) {
+        serveOther(call);
+      } else {
+        context.meters().counter("signalbox.auth.failed").increment();
+        connection.answer(0, Reply.refusal(ErrorCode.LOGIN_REQUIRED));
+        connection.end(Ending.FATAL_REPLY);
+        connection.flush();
+      }
+    }
+    return true;
   }
 
   private void serve(Call call) {

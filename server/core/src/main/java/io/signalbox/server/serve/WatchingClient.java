@@ -173,7 +173,7 @@ record WatchingClient(Session session, Connection connection, Lease lease) imple
         }
       }
     }
-    return pieces;
+    return connection.lacksLogin() ? List.of() : pieces;
   }
 
   private static boolean isPiece(Call call) {

@@ -58,6 +58,15 @@ public final class Login {
     return !secrets.saslPasswords().isEmpty() || secrets.kerberos().isPresent();
   }
 
+  /**
+   * Whether one is required, and has yet to succeed. Any password makes a digest, so none counts.
+   */
+  public boolean isMissing() {
+    return secrets.requiresLogin()
+        && !credentials.isSuper()
+        && credentials.ids().stream().map(Id::getScheme).noneMatch(Schemes.SASL::equals);
+  }
+
   /** Whether an exchange of SASL has begun, and has not succeeded. */
   public boolean isUnderWay() {
     return exchange != null;

@@ -13,18 +13,29 @@ import org.apache.zookeeper.data.Id;
  * @param superUsers the SASL users that pass every check
  * @param saslPasswords by user, for DIGEST-MD5
  * @param kerberos begins a GSSAPI exchange, if the server has a keytab
+ * @param requiresLogin whether only SASL users and the super user are served
  */
 public record Secrets(
     Optional<String> superDigest,
     Set<String> superUsers,
     Map<String, String> saslPasswords,
-    Optional<Supplier<SaslExchange>> kerberos) {
+    Optional<Supplier<SaslExchange>> kerberos,
+    boolean requiresLogin) {
   public static final Secrets NONE =
       new Secrets(Optional.empty(), Set.of(), Map.of(), Optional.empty());
 
   public Secrets {
     superUsers = Set.copyOf(superUsers);
     saslPasswords = Map.copyOf(saslPasswords);
+  }
+
+  /** Ones that let a client go without a login. */
+  public Secrets(
+      Optional<String> superDigest,
+      Set<String> superUsers,
+      Map<String, String> saslPasswords,
+      Optional<Supplier<SaslExchange>> kerberos) {
+    this(superDigest, superUsers, saslPasswords, kerberos, false);
   }
 
   boolean isSuperDigest(Id digest) {

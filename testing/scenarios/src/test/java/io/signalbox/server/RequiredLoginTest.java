@@ -1,0 +1,131 @@
+package io.signalbox.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.OpCode;
+import io.signalbox.server.auth.SaslExchange;
+import io.signalbox.server.auth.Secrets;
+import io.signalbox.server.config.ServerSettings;
+import io.signalbox.wireclient.Op;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.zookeeper.proto.GetSASLRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A server with auth.require-login serves nothing before a login, and all as ever after it. */
+class RequiredLoginTest {
+  private static final ServerSettings USUAL = ServerSettings.DEFAULTS;
+  private static final Op LOGIN = new Op(OpCode.SASL, new GetSASLRequest(new byte[] {0x60}));
+  private static final Op HALF_A_LOGIN = new Op(OpCode.SASL, new GetSASLRequest(new byte[0]));
+
+  private final Rig rig = new Rig(1, 1, USUAL.with(secrets(true), USUAL.limits(), USUAL.audit()));
+
+  private static Secrets secrets(boolean requiresLogin) {
+    return new Secrets(
+        Optional.of("super:D/InIHSb7yEEbrWz8b9l71RjZJU="),
+        Set.of(),
+        Map.of("sam", "secret"),
+        Optional.of(() -> (_, then) -> then.accept(new SaslExchange.Proved(null, "ann@HOME"))),
+        requiresLogin);
+  }
+
+  static Stream<Op> requests() {
+    return Stream.of(
+        Client.get("/", true),
+        Client.create("/a", Client.EPHEMERAL),
+        Client.multi(Client.create("/a", Client.PERSISTENT)),
+        Client.multiRead(Client.get("/", false)),
+        Client.addWatch("/", true),
+        new Op(OpCode.WHO_AM_I));
+  }
+
+  @ParameterizedTest
+  @MethodSource("requests")
+  void aStrangerIsRefusedOnceAndLosesItsConnection(Op request) {
+    for (Op ahead : List.of(HALF_A_LOGIN, Client.auth("digest", "any:password"))) {
+      Client stranger = rig.connect(0);
+      stranger.send(ahead);
+      int first = stranger.send(request);
+      int second = stranger.send(Client.create("/a", Client.PERSISTENT));
+
+      assertThat(stranger.reply(first).error()).isEqualTo(ErrorCode.LOGIN_REQUIRED);
+      rig.await(() -> !stranger.isConnected());
+      assertThat(stranger.hasReply(second)).isFalse();
+    }
+    assertThat(member().call(Client.exists("/a", false)).error()).isEqualTo(ErrorCode.NO_NODE);
+  }
+
+  @ParameterizedTest
+  @MethodSource("requests")
+  void aRequestBehindALoginIsServed(Op request) {
+    for (Op login : List.of(LOGIN, Client.auth("digest", "super:test"))) {
+      Client client = rig.connect(0);
+      client.send(login);
+
+      assertThat(client.call(request).error()).isNotEqualTo(ErrorCode.LOGIN_REQUIRED);
+      rig.runFor(Duration.ofSeconds(60));
+      client.must(Client.get("/", false));
+    }
+  }
+
+  @Test
+  void aStrangerThatOnlyPingsIsNotKept() {
+    Client stranger = new Client(rig, 10_000);
+    stranger.connect(0);
+
+    rig.runFor(Duration.ofSeconds(11));
+
+    assertThat(stranger.isConnected()).isFalse();
+  }
+
+  @Test
+  void aResumedSessionGetsItsEventsOnlyOnceItHasLoggedInAgain() {
+    Client writer = member();
+    writer.make("/a");
+    Client watcher = member();
+    watcher.must(Client.get("/a", true));
+    watcher.cut();
+    writer.must(Client.set("/a", "changed"));
+
+    watcher.connect(0);
+    int list = watcher.send(watcher.setWatches(List.of("/a"), List.of(), List.of()));
+    assertThat(watcher.reply(list).error()).isEqualTo(ErrorCode.LOGIN_REQUIRED);
+    rig.await(() -> !watcher.isConnected());
+    assertThat(watcher.events()).isEmpty();
+
+    watcher.connect(0);
+    watcher.must(LOGIN, watcher.setWatches(List.of("/a"), List.of(), List.of()));
+    assertThat(watcher.events()).hasSize(1);
+  }
+
+  @Test
+  void aReloadTurnsItOffAndOn() {
+    Client member = member();
+    Client stranger = rig.connect(0);
+    reload(false);
+    stranger.must(Client.get("/", false));
+
+    reload(true);
+
+    assertThat(stranger.call(Client.get("/", false)).error()).isEqualTo(ErrorCode.LOGIN_REQUIRED);
+    member.must(Client.get("/", false));
+  }
+
+  private void reload(boolean requiresLogin) {
+    rig.server(0).server().reload(secrets(requiresLogin), USUAL.limits(), USUAL.audit());
+    rig.runFor(Duration.ofMillis(100));
+  }
+
+  private Client member() {
+    Client client = rig.connect(0);
+    client.must(LOGIN);
+    return client;
+  }
+}
