@@ -24,6 +24,8 @@ import io.signalbox.cli.node.StatusCommand;
 import io.signalbox.cli.node.StoreCommand;
 import io.signalbox.cli.node.TrainCommand;
 import io.signalbox.cli.node.VotersCommand;
+import io.signalbox.cli.roll.MayStopCommand;
+import io.signalbox.cli.roll.RollCommand;
 import io.signalbox.cli.standby.PromoteCommand;
 import io.signalbox.cli.standby.StandbyCommand;
 import io.signalbox.cli.tls.CertificatesCommand;
@@ -75,6 +77,8 @@ public final class Signalbox {
           VotersCommand.class,
           ForgetCommand.class,
           RebalanceCommand.class,
+          MayStopCommand.class,
+          RollCommand.class,
           UpgradeCommand.class,
           InspectCommand.class,
           TopCommand.class,

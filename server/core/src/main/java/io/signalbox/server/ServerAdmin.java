@@ -7,6 +7,7 @@ import io.signalbox.server.balance.LoadMonitor;
 import io.signalbox.server.expiry.Timekeeper;
 import io.signalbox.server.lifecycle.Admission;
 import io.signalbox.server.lifecycle.ConnectionRegistry;
+import io.signalbox.server.limits.Detour;
 import io.signalbox.server.limits.StoreAlarm;
 import io.signalbox.server.peers.PeerPort;
 import io.signalbox.server.peers.RoomKeeper;
@@ -67,6 +68,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
   private final List<Loop> others;
 
   private final ServerMember self;
+  private final Detour detour = new Detour();
   private final long startedNanos;
   private final List<Consumer<ClientStats>> awaitingCensus = new ArrayList<>();
   private boolean isInCensus;
@@ -87,6 +89,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
     this.others = others;
     this.alarm = alarm;
     this.admissions = admissions;
+    admissions.forEach(it -> it.follow(detour));
     this.loop = loop;
     this.timekeeper = timekeeper;
     this.loadMonitor = loadMonitor;
@@ -119,6 +122,11 @@ public final class ServerAdmin implements PeerPort.Reporter {
   @Override
   public String name() {
     return name;
+  }
+
+  @Override
+  public void obey(Detour.Order order) {
+    loop.execute(() -> detour.obey(order, loop.nowNanos()));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.signalbox.store;
 import io.signalbox.runtime.Disk;
 import io.signalbox.store.disk.BlockFile;
 import io.signalbox.store.disk.CorruptionException;
+import io.signalbox.store.disk.StoreFiles;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.layout.Redundancy;
@@ -15,6 +16,20 @@ import java.util.Optional;
  * @param staysAlone whether the store has one node, and can never admit another
  */
 public record Founding(Redundancy redundancy, Optional<Member> self, boolean staysAlone) {
+  /**
+   * Deletes the files of a node that its store has removed, so that it can join as a new one. It
+   * tells whether it did, and leaves any other disk alone.
+   */
+  public static boolean emptyIfRemoved(Disk disk) {
+    if (on(disk).filter(it -> it.self.isEmpty()).isEmpty()) {
+      return false;
+    }
+    // The identity goes last, so that after a crash the rest is still known to be of no use.
+    StoreFiles.on(disk).stream().filter(it -> !it.equals(Identity.FILE)).forEach(disk::delete);
+    disk.delete(Identity.FILE);
+    return true;
+  }
+
   /** Empty if the disk does not say. It changes nothing there. */
   public static Optional<Founding> on(Disk disk) {
     try {

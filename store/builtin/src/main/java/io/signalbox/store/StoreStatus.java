@@ -153,6 +153,66 @@ public final class StoreStatus {
     return spare;
   }
 
+  /**
+   * Why the node at this address must not stop now. It may if the store would serve without it,
+   * from nodes that have caught up. That is for one node: two that ask at once may both be told
+   * yes.
+   */
+  public Optional<String> objectionToStopping(Address address) {
+    if (view.isEmpty()) {
+      return Optional.of("it is not known how the store stands");
+    }
+    if (!(nodeAt(address).orElse(null) instanceof Integer node)
+        || layout().ids().stream().noneMatch(it -> hears(it, node))) {
+      return Optional.empty();
+    }
+    if (health() == Health.UNAVAILABLE) {
+      return Optional.of("the store is not serving");
+    }
+    boolean isFull = view.get().isFull();
+    IntPredicate stays = it -> it != node && hasCaughtUp(it);
+    IntPredicate staysWithRoom = stays.and(it -> isFull || !view.get().data(it).diskIsFull());
+    for (List<Integer> voters : layout().electorate().voterSets()) {
+      IntPredicate counts = stays.and(it -> !isOutOfReach(it));
+      if (voters.contains(node)
+          && mostLinked(voters.stream().filter(counts::test).toList()) < Layout.majority(voters)) {
+        return Optional.of("the order log needs its vote" + lack(voters, node, counts));
+      }
+    }
+    for (int partition = 0; partition < layout().partitions(); partition++) {
+      int number = partition;
+      Placement placement = layout().placements().get(partition);
+      IntPredicate counts = staysWithRoom.and(it -> serves(it, number));
+      if (placement.replicas().contains(node) && spare(placement.replicas(), counts) < 0) {
+        return Optional.of("some data needs its copy" + lack(placement.replicas(), node, counts));
+      } else if (placement.outgoing().contains(node) && spare(placement.outgoing(), stays) < 0) {
+        return Optional.of("some data that is moving needs its copy");
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Whether the node is stopping or down, or has yet to rejoin since it started. */
+  public boolean isRestarting(Address address) {
+    return reportAt(address)
+        .filter(it -> it.order().isJoined() && !it.obstacle().equals(Report.STOPPING))
+        .isEmpty();
+  }
+
+  /** Names a node that could otherwise stand in. */
+  private String lack(List<Integer> nodes, int asker, IntPredicate counts) {
+    for (int node : nodes) {
+      if (node != asker && !counts.test(node)) {
+        String state = describe(node);
+        return ", and cannot count on node %d (%s)"
+            .formatted(node + 1, state.equals("serving") ? "short of disk, or loading" : state);
+      }
+    }
+    return nodes.size() < 3
+        ? ", having too few nodes"
+        : ", since the others are cut from each other";
+  }
+
   private int spareVoters(List<Integer> voters) {
     List<Integer> voting = voters.stream().filter(this::votes).toList();
     // A leader can do without the links between its followers, but they need those to replace it.

@@ -28,7 +28,7 @@ import java.util.function.Supplier;
  */
 public record ClusterAccess(Loop loop, Store store, Network network) {
   /** Lends one to a command, whose failure it is if a question has no answer. */
-  static <T> T lend(Configuration configuration, Function<ClusterAccess, T> command) {
+  public static <T> T lend(Configuration configuration, Function<ClusterAccess, T> command) {
     List<Address> nodes = configuration.get(Settings.STORE_NODES);
     try (NettyRuntime host = new NettyRuntime()) {
       Network network = Networks.betweenNodes(host, configuration);
@@ -47,7 +47,7 @@ public record ClusterAccess(Loop loop, Store store, Network network) {
   }
 
   /** Makes the call on the loop, and returns its result or throws what it failed with. */
-  <T> T await(Supplier<CompletableFuture<T>> call) {
+  public <T> T await(Supplier<CompletableFuture<T>> call) {
     try {
       return CompletableFuture.completedFuture(call).thenComposeAsync(Supplier::get, loop).join();
     } catch (CompletionException failure) {

@@ -4,6 +4,7 @@ import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.runtime.Address;
 import io.signalbox.server.inspect.Inspector;
+import io.signalbox.server.inspect.ServerRestarts;
 import io.signalbox.server.schema.sessions.ServerMember;
 import io.signalbox.store.StoreOperator;
 import io.signalbox.store.StoreStatus;
@@ -68,6 +69,13 @@ public final class Questions {
   /** Returns the answer, or throws what it failed with. */
   public <T> T ask(Function<Inspector, CompletableFuture<T>> question) {
     return access.await(() -> question.apply(inspector));
+  }
+
+  /** Any thread may ask. */
+  public CompletableFuture<ServerRestarts.Look> lookAtServers() {
+    var servers = new ServerRestarts(access.loop(), access.store(), access.network());
+    return CompletableFuture.completedFuture(servers)
+        .thenComposeAsync(ServerRestarts::look, access.loop());
   }
 
   public StoreSummary store() {

@@ -156,6 +156,13 @@ final class Cluster {
                         + join(nodes.stream().map(LocalNode::name).toList())));
   }
 
+  LocalNode nodeOnPort(int port) {
+    return nodes.stream()
+        .filter(node -> node.address().port() == port)
+        .findFirst()
+        .orElseThrow(() -> new CommandFailure("'local' has started no node on port " + port));
+  }
+
   String connectString() {
     return join(plan.addresses(Kind.SERVER));
   }

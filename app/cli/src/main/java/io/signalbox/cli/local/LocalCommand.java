@@ -5,7 +5,10 @@ import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.ConfigurationOptions;
 import io.signalbox.cli.config.SecuritySettings;
 import io.signalbox.cli.config.Settings;
+import io.signalbox.cli.roll.Roll;
+import io.signalbox.cli.roll.RollOptions;
 import io.signalbox.cli.tls.Certificates;
+import io.signalbox.runtime.Address;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -123,6 +126,21 @@ public final class LocalCommand {
       description = "Drains a node, running or not, waits until it is gone, and deletes its disk.")
   void remove(@Mixin OnNode on) {
     LocalResizing.remove(on.in.directory, on.name);
+  }
+
+  @Command(description = "Restarts every node, one at a time, and waits until each step is safe.")
+  void roll(@Mixin InDirectory in, @Mixin RollOptions options) {
+    Cluster cluster = Cluster.open(in.directory);
+    Roll.run(
+        cluster.configuration(),
+        options,
+        in.directory.resolve("run/roll.json"),
+        "local roll",
+        it -> {
+          LocalNode node = cluster.nodeOnPort(Address.parse(it.address()).port());
+          node.stop();
+          new Startup(cluster).startListening(node);
+        });
   }
 
   @Command(description = "Lists the nodes.")

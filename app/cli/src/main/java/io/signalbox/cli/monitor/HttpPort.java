@@ -40,10 +40,11 @@ public final class HttpPort {
   private static final Duration UNTIL_FIRST_REQUEST = Duration.ofSeconds(3);
 
   private static final Response NOT_FOUND =
-      Response.text(404, "There are /live, /ready and /metrics\n");
+      Response.text(404, "There are /live, /ready, /may-stop, /spare and /metrics\n");
 
   private final List<Role> roles;
   private final SharedAnswer metrics;
+  private final SharedAnswer objectionToStopping = new SharedAnswer(this::firstObjection);
   private final Optional<Function<Request, Response>> console;
 
   private HttpPort(
@@ -101,6 +102,11 @@ public final class HttpPort {
       return switch (path) {
         case "/live" -> readiness(false);
         case "/ready" -> readiness(true);
+        case "/may-stop" -> mayStop();
+        case "/spare" -> {
+          Response ready = readiness(true);
+          yield ready.status() == 200 ? mayStop() : ready;
+        }
         case "/metrics" -> {
           String text = metrics.get().join();
           yield Response.text(text.equals(SharedAnswer.BUSY) ? 503 : 200, text);
@@ -120,6 +126,23 @@ public final class HttpPort {
     return Response.text(
         mustBeReady && !all.stream().allMatch(Role.Readiness::isReady) ? 503 : 200,
         all.stream().map(each -> each.text() + "\n").collect(Collectors.joining()));
+  }
+
+  private Response mayStop() {
+    String objection = objectionToStopping.get().join();
+    return objection.isEmpty()
+        ? Response.text(200, "This node may stop now\n")
+        : Response.text(503, "This node may not stop now: " + objection + "\n");
+  }
+
+  private CompletableFuture<String> firstObjection() {
+    CompletableFuture<Optional<String>> first = CompletableFuture.completedFuture(Optional.empty());
+    for (Role role : roles) {
+      first = first.thenCombine(role.objectionToStopping(), (one, next) -> one.or(() -> next));
+    }
+    return first
+        .thenApply(it -> it.orElse(""))
+        .orTimeout(MAX_WAIT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private MetricSnapshots collect() {

@@ -2,6 +2,7 @@ package io.signalbox.cli.monitor;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -16,6 +17,9 @@ public interface Role {
 
   /** Never answered if the role's loops are stuck. */
   CompletableFuture<Readiness> readiness();
+
+  /** Why the cluster cannot do without it now, if so. */
+  CompletableFuture<Optional<String>> objectionToStopping();
 
   CompletableFuture<List<MetricSnapshot>> metrics();
 

@@ -1,11 +1,14 @@
 package io.signalbox.cli.monitor;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.signalbox.cli.inspect.Questions;
 import io.signalbox.server.ServerAdmin;
 import io.signalbox.server.report.ServerStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +19,11 @@ import org.slf4j.LoggerFactory;
  * @param stopListening closes every port for clients
  */
 public record ServerRole(
-    ServerAdmin server, Runnable stopListening, Duration drainTime, BusyPaths paths)
+    ServerAdmin server,
+    Runnable stopListening,
+    Duration drainTime,
+    Supplier<Questions> questions,
+    BusyPaths paths)
     implements Role {
   private static final Logger LOG = LoggerFactory.getLogger(ServerRole.class);
 
@@ -49,6 +56,20 @@ public record ServerRole(
         server.isStoreFull()
             ? "The server is serving, but the store is full, and takes no more data"
             : "The server is serving");
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> objectionToStopping() {
+    return Role.ask(server::status)
+        .thenComposeAsync(
+            status ->
+                status.isReady()
+                    ? questions
+                        .get()
+                        .lookAtServers()
+                        .thenApply(it -> it.objectionToStopping(server.name()))
+                        .exceptionally(_ -> Optional.of("it is not known how the others stand"))
+                    : CompletableFuture.completedFuture(Optional.empty()));
   }
 
   @Override

@@ -26,6 +26,11 @@ public record StoreRole(StoreNode node, StoreTuning tuning) implements Role {
   }
 
   @Override
+  public CompletableFuture<Optional<String>> objectionToStopping() {
+    return Role.ask(node::status).thenApplyAsync(it -> it.objectionToStopping(node.address()));
+  }
+
+  @Override
   public CompletableFuture<List<MetricSnapshot>> metrics() {
     return Role.ask(node::status).thenApplyAsync(this::metrics);
   }
@@ -36,7 +41,7 @@ public record StoreRole(StoreNode node, StoreTuning tuning) implements Role {
     if (self(status).isEmpty() || status.view().orElseThrow().layout().members().size() == 1) {
       return;
     }
-    if (isReady(status) && status.health() == Health.FRAGILE) {
+    if (isReady(status) && status.objectionToStopping(node.address()).isPresent()) {
       LOG.warn("Stopping with no node to spare: the store may stop until this one is back");
     }
     StoreNode.Stopped stopped = Role.ask(node::prepareToStop).join();

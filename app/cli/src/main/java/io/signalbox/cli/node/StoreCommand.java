@@ -7,7 +7,9 @@ import io.signalbox.cli.config.IdleSettings;
 import io.signalbox.cli.config.MonitoringSettings;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.local.Supervision;
+import io.signalbox.netty.FileDisk;
 import io.signalbox.runtime.Address;
+import io.signalbox.store.Founding;
 import io.signalbox.store.StoreNode;
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -52,6 +54,13 @@ public final class StoreCommand implements Runnable {
               + " address on the way to the seed, and the seed's port.")
   private @Nullable String address;
 
+  @Option(
+      names = "--rejoin-if-removed",
+      description =
+          "If the directory is that of a node which was removed, empties it and joins as a new"
+              + " node. Without this, such a node exits.")
+  private boolean rejoinsIfRemoved;
+
   @Override
   public void run() {
     HangUps hangUps = new HangUps();
@@ -75,12 +84,23 @@ public final class StoreCommand implements Runnable {
           configuration, Settings.STORE_ADDRESS, "with --id " + id + ", which names " + self);
     }
     OwnName.await(self.host());
+    if (rejoinsIfRemoved && !nodes.equals(List.of(self))) {
+      emptyIfRemoved(Path.of(configuration.get(Settings.STORE_DIR)));
+    }
     FixedSettings.check(configuration, nodes, self, supervision.isPlanned());
     NodeProcess process = new NodeProcess(configuration, supervision);
     StoreNode node = process.startStore(nodes, self);
     process.repeat(() -> rereadNodes().ifPresent(node::setSeeds));
     process.reloadAt(hangUps, this::load);
     process.run("The store node is listening on " + self, MonitoringSettings.STORE_HTTP_PORT);
+  }
+
+  private static void emptyIfRemoved(Path directory) {
+    try (FileDisk disk = FileDisk.open(directory)) {
+      if (Founding.emptyIfRemoved(disk)) {
+        System.out.println("This node was removed. It has emptied " + directory + " to join anew.");
+      }
+    }
   }
 
   /** A store of one node grows only once its list has, and should need no restart for that. */

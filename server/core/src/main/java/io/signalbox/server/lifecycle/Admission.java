@@ -3,6 +3,7 @@ package io.signalbox.server.lifecycle;
 import io.signalbox.protocol.Handshake;
 import io.signalbox.runtime.Link;
 import io.signalbox.server.flow.Lane;
+import io.signalbox.server.limits.Detour;
 import io.signalbox.server.limits.ServerLimits;
 import io.signalbox.server.resume.ResumingWatcher;
 import io.signalbox.server.schema.ReadView;
@@ -82,6 +83,7 @@ public final class Admission {
   private final AbandonedPlaces places;
   private final Enforcer enforcer;
   private final RandomGenerator random;
+  private volatile Detour detour = new Detour();
 
   /** Passwords are drawn from the random source. */
   public Admission(
@@ -120,6 +122,11 @@ public final class Admission {
     enforcer.reportUse();
     places.onTick(clusterView.tick());
     pauseDetector.onTick(clusterView.tick());
+  }
+
+  /** Any loop may call it. */
+  public void follow(Detour ofServer) {
+    detour = ofServer;
   }
 
   /** Any loop may call it. */
@@ -170,7 +177,11 @@ public final class Admission {
   private void greet(ManagedConnection connection, Handshake handshake) {
     if (hangUpRule.isIsolated()
         || (handshake.sessionId() == 0 && connection.link.place() != Link.Place.ORDINARY)
-        || enforcer.turnsAway(connection)) {
+        || enforcer.turnsAway(connection)
+        || detour.passesOn(
+            handshake.sessionId(),
+            context.settings().negotiate(handshake.timeoutMillis()),
+            context.loop().nowNanos())) {
       connection.end(Ending.TURNED_AWAY);
       return;
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.gson.Gson;
+import io.signalbox.server.limits.Detour;
 import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.report.LoadQuery;
 import io.signalbox.server.report.SessionQuery;
@@ -23,9 +24,11 @@ import org.jspecify.annotations.Nullable;
  * @param load asks for its load in the next second
  * @param search asks for the sessions that {@link SessionQuery#searching} finds. It is no part of
  *     {@code sessions}, to which a server of 0.3 would say that it has none.
+ * @param detour is obeyed before the question is answered
  */
 public record Inquiry(
     long server,
+    Detour.@Nullable Order detour,
     @Nullable SessionQuery sessions,
     @Nullable Boolean rebalance,
     @Nullable LoadQuery load,

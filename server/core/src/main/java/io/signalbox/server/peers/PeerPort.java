@@ -2,6 +2,7 @@ package io.signalbox.server.peers;
 
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.limits.Detour;
 import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.report.LoadQuery;
 import io.signalbox.server.report.SessionQuery;
@@ -18,6 +19,9 @@ public final class PeerPort implements Link.Receiver {
   public interface Reporter {
     /** Its address for clients. */
     String name();
+
+    /** Whatever it is asked afterwards, it answers with the order in force. */
+    void obey(Detour.Order order);
 
     void report(Consumer<ServerReport> done);
 
@@ -63,6 +67,9 @@ public final class PeerPort implements Link.Receiver {
   private void answer(Inquiry inquiry) {
     Reporter server = informant.get();
     String name = server.name();
+    if (inquiry.detour() instanceof Detour.Order order) {
+      server.obey(order);
+    }
     if (inquiry.rebalance() instanceof Boolean goOn) {
       server.rebalance(goOn, it -> send(new Inquiry.Reply(name, null, null, it, null)));
     } else if (inquiry.load() instanceof LoadQuery query) {

@@ -6,6 +6,7 @@ import io.signalbox.server.schema.cluster.ServerNotes;
 import io.signalbox.server.schema.keys.TransactionBuilder;
 import io.signalbox.server.schema.sessions.ExpiryIndex.LastTick;
 import io.signalbox.server.schema.sessions.ServerLoad;
+import io.signalbox.server.schema.sessions.ServerMember;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -51,7 +52,7 @@ public record Rooms(Map<Long, Room> byServer) {
     long total = total(servers);
     long most = 0;
     for (LastTick lost : servers) {
-      most = Math.max(most, lost.load().sessions() - (total - clientsOf(lost)));
+      most = Math.max(most, lost.load().sessions() - (total - clientsOf(lost.member())));
     }
     return servers.size() < 2 ? 0 : (int) most;
   }
@@ -65,11 +66,16 @@ public record Rooms(Map<Long, Room> byServer) {
         && Math.max(load.lagMillis(), load.latencyMillis()) < OVERLOADED_MILLIS;
   }
 
-  private long total(List<LastTick> servers) {
+  /** How many more clients these servers can take together. */
+  public long freeAt(List<ServerMember> servers) {
     return servers.stream().mapToLong(this::clientsOf).sum();
   }
 
-  private int clientsOf(LastTick server) {
-    return byServer.getOrDefault(server.member().id(), Room.UNBOUNDED).clients();
+  private long total(List<LastTick> servers) {
+    return freeAt(servers.stream().map(LastTick::member).toList());
+  }
+
+  private int clientsOf(ServerMember server) {
+    return byServer.getOrDefault(server.id(), Room.UNBOUNDED).clients();
   }
 }

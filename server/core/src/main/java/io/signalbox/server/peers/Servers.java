@@ -3,6 +3,7 @@ package io.signalbox.server.peers;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
+import io.signalbox.server.limits.Detour;
 import io.signalbox.server.report.LoadCount;
 import io.signalbox.server.report.LoadQuery;
 import io.signalbox.server.report.SessionQuery;
@@ -12,6 +13,7 @@ import io.signalbox.server.schema.sessions.ServerMember;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,23 +50,31 @@ public record Servers(Loop loop, Network network) {
   }
 
   private static Inquiry forReport(long id) {
-    return new Inquiry(id, null, null, null, null);
+    return new Inquiry(id, null, null, null, null, null);
   }
 
   public CompletableFuture<Replies> askForSessions(List<ServerMember> members, SessionQuery query) {
-    return ask(members, id -> new Inquiry(id, query, null, null, null));
+    return ask(members, id -> new Inquiry(id, null, query, null, null, null));
   }
 
   public CompletableFuture<Replies> askToRebalance(List<ServerMember> members, boolean goOn) {
-    return ask(members, id -> new Inquiry(id, null, goOn, null, null));
+    return ask(members, id -> new Inquiry(id, null, null, goOn, null, null));
   }
 
   public CompletableFuture<Replies> askForLoad(List<ServerMember> members, LoadQuery query) {
-    return ask(members, id -> new Inquiry(id, null, null, query, null));
+    return ask(members, id -> new Inquiry(id, null, null, null, query, null));
   }
 
   public CompletableFuture<Replies> askToSearch(List<ServerMember> members, String text) {
-    return ask(members, id -> new Inquiry(id, null, null, null, text));
+    return ask(members, id -> new Inquiry(id, null, null, null, null, text));
+  }
+
+  /** Gives each server its order, and asks for its report. */
+  public CompletableFuture<Replies> order(Map<ServerMember, Detour.Order> orders) {
+    Map<Long, Detour.Order> byId = new HashMap<>();
+    orders.forEach((server, order) -> byId.put(server.id(), order));
+    return ask(
+        List.copyOf(orders.keySet()), id -> new Inquiry(id, byId.get(id), null, null, null, null));
   }
 
   /** Completes on the loop, between one round of questions and the next. */

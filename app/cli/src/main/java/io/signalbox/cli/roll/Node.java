@@ -1,0 +1,13 @@
+package io.signalbox.cli.roll;
+
+/**
+ * A store node or a server, through all its restarts.
+ *
+ * @param address as 'status' has it, so for a server the one for clients
+ */
+public record Node(boolean isStore, String address) {
+  @Override
+  public String toString() {
+    return (isStore ? "the store node " : "the server ") + address;
+  }
+}

@@ -1,0 +1,279 @@
+package io.signalbox.cli.roll;
+
+import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.config.Settings;
+import io.signalbox.runtime.Address;
+import io.signalbox.server.inspect.ServerRestarts;
+import io.signalbox.server.inspect.ServerRestarts.Look;
+import io.signalbox.server.inspect.ServerRestarts.Server;
+import io.signalbox.server.limits.Detour;
+import io.signalbox.server.schema.sessions.ServerMember;
+import io.signalbox.store.StoreStatus;
+import io.signalbox.store.layout.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Restarts a cluster a node at a time. For each it waits until the node may stop, has it restarted,
+ * sees that it was, and waits until it is back. See journal/rolling-a-cluster.md.
+ */
+public final class Roll {
+  /** Well under the time that a node takes to start, so that its absence is seen. */
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final Lookout lookout;
+  private final RollOptions options;
+  private final Path file;
+  private final Consumer<Node> restart;
+
+  /** The servers' processes from before their restarts. One that was only paused is not back. */
+  private final Set<ServerMember> oldProcesses = new HashSet<>();
+
+  private int moved;
+
+  private Roll(Lookout lookout, RollOptions options, Path file, Consumer<Node> restart) {
+    this.lookout = lookout;
+    this.options = options;
+    this.file = file;
+    this.restart = restart;
+  }
+
+  /**
+   * Returns once every node has been restarted and is back.
+   *
+   * @param file keeps its progress until then
+   * @param job says what is done to the nodes. Only the same job carries on from that file.
+   * @param restart restarts a node, running or not, or throws a {@link CommandFailure}
+   */
+  public static void run(
+      Configuration cluster, RollOptions options, Path file, String job, Consumer<Node> restart) {
+    var _ = options.patience();
+    String whole =
+        "%s at %s: %s"
+            .formatted(cluster.get(Settings.CLUSTER_NAME), cluster.get(Settings.STORE_NODES), job);
+    String outcome = Lookout.lend(cluster, it -> new Roll(it, options, file, restart).run(whole));
+    System.out.println(outcome);
+  }
+
+  private String run(String job) {
+    RollNotes notes = plan(job);
+    if (options.isDryRun) {
+      for (Node node : notes.left()) {
+        System.out.printf("Would restart %s. %s%n", node, verdictOn(node));
+      }
+      return "Nothing was changed.";
+    }
+    notes.left().forEach(this::refuseIfNeverSpare);
+    if (!notes.restarted().isEmpty()) {
+      awaitReturn(notes.restarted().getLast());
+    }
+    boolean isFirst = true;
+    while (!notes.left().isEmpty()) {
+      Node node = isFirst ? notes.left().getFirst() : next(notes.left());
+      isFirst = false;
+      int number = notes.restarted().size() + 1;
+      System.out.printf("[%d/%d] Restarting %s.%n", number, number - 1 + notes.left().size(), node);
+      if (!(options.allowsOutage && isNeverSpare(node))) {
+        await("to be free to stop", node, () -> lookout.objectionToStopping(node));
+      }
+      notes = notes.withNext(node).writtenTo(file);
+      restart(node, node.isStore() ? watchStoreNode(node) : watchServer(node, notes.restarted()));
+      notes = notes.withRestarted(node).writtenTo(file);
+      awaitReturn(node);
+    }
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException failure) {
+      throw new CommandFailure("every node is restarted, but cannot delete " + file, failure);
+    }
+    return "Restarted %d nodes. The servers had %d connections as they stopped."
+        .formatted(notes.restarted().size(), moved);
+  }
+
+  /** Nodes that were added since an interruption are restarted too, and removed ones are not. */
+  private RollNotes plan(String job) {
+    Optional<RollNotes> earlier =
+        options.isAfresh
+            ? Optional.empty()
+            : RollNotes.read(file).filter(it -> it.job().equals(job));
+    earlier.ifPresent(
+        it ->
+            System.out.printf(
+                "Carrying on with the roll of %s, which has restarted %d nodes.%n",
+                it.begun(), it.restarted().size()));
+    List<Node> nodes = new ArrayList<>(lookout.knownStore().map(Roll::nodesOf).orElse(List.of()));
+    Look servers = lookout.knownServers();
+    List<Node> running = servers.servers().stream().map(it -> new Node(false, it.name())).toList();
+    if (running.stream().distinct().count() < running.size()) {
+      throw new CommandFailure(
+          "two servers go by the same address: give each its own server.advertised-host");
+    }
+    nodes.addAll(running);
+    Optional<Node> interrupted =
+        earlier
+            .flatMap(it -> it.left().stream().findFirst())
+            .filter(it -> !it.isStore() && !nodes.contains(it));
+    for (String name : servers.absent()) {
+      if (!interrupted.equals(Optional.of(new Node(false, name)))) {
+        System.out.printf("The server %s does not answer, and is left out.%n", name);
+      }
+    }
+    return earlier
+        .orElseGet(() -> RollNotes.begin(job, List.of()))
+        .withLeft(Stream.concat(interrupted.stream(), nodes.stream()).filter(options::includes));
+  }
+
+  /** Those that are out come first, since the others wait for them. The leader hands over once. */
+  private static List<Node> nodesOf(StoreStatus store) {
+    return store.view().orElseThrow().layout().members().stream()
+        .filter(it -> !it.leaving())
+        .sorted(
+            Comparator.<Member, Boolean>comparing(it -> store.hasCaughtUp(it.id()))
+                .thenComparing(it -> store.leader().equals(Optional.of(it.id()))))
+        .map(it -> new Node(true, it.address().toString()))
+        .toList();
+  }
+
+  /** The first server's clients move twice, so it is the emptiest. A spare one has none. */
+  private Node next(List<Node> left) {
+    if (left.getFirst().isStore()) {
+      return left.getFirst();
+    }
+    return lookout.servers().stream()
+        .flatMap(it -> it.servers().stream())
+        .map(it -> new Node(false, it.name()))
+        .filter(left::contains)
+        .findFirst()
+        .orElse(left.getFirst());
+  }
+
+  private String verdictOn(Node node) {
+    return lookout
+        .objectionToStopping(node)
+        .map("It may not stop now: %s."::formatted)
+        .orElse("It may stop now.");
+  }
+
+  private void refuseIfNeverSpare(Node node) {
+    if (!options.allowsOutage && isNeverSpare(node)) {
+      throw new CommandFailure(
+          "clients would not be served while %s restarts, and nothing was changed: add %s, or give --allow-outage"
+              .formatted(node, node.isStore() ? "store nodes" : "a server"));
+    }
+  }
+
+  private boolean isNeverSpare(Node node) {
+    if (node.isStore()) {
+      return lookout.knownStore().orElseThrow().view().orElseThrow().layout().fewestCopies() < 3;
+    }
+    Look look = lookout.knownServers();
+    return look.servers().size() == 1 && look.objectionToStopping(node.address()).isPresent();
+  }
+
+  /** Gives a test of whether its process is seen to have ended. */
+  private BooleanSupplier watchStoreNode(Node node) {
+    Address address = Address.parse(node.address());
+    return () -> lookout.store().orElseThrow().isRestarting(address);
+  }
+
+  /** The same, which also steers its clients until then. */
+  private BooleanSupplier watchServer(Node node, List<Node> restarted) {
+    Look before = lookout.knownServers();
+    if (!(before.find(node.address()).orElse(null) instanceof Server old)) {
+      return () -> true;
+    }
+    oldProcesses.add(old.member());
+    moved += old.sessions();
+    Map<ServerMember, Detour.Order> orders =
+        ServerRestarts.detours(
+            before.servers(),
+            old,
+            restarted.stream().map(Node::address).collect(Collectors.toSet()));
+    lookout.steer(orders);
+    return () -> {
+      lookout.steer(orders);
+      return lookout.hasEnded(old.member());
+    };
+  }
+
+  /** The command may return before the node has stopped, or only when it is back. */
+  private void restart(Node node, BooleanSupplier hasEnded) {
+    CompletableFuture<Void> command =
+        CompletableFuture.runAsync(
+            () -> restart.accept(node), task -> Thread.ofPlatform().daemon().start(task));
+    boolean wasSeen = false;
+    while (!command.isDone() && !wasSeen) {
+      wasSeen = hasEnded.getAsBoolean();
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+    try {
+      command.join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof CommandFailure cause ? cause : failure;
+    }
+    if (!wasSeen) {
+      Optional<String> runsOn = Optional.of("the command has ended, and the old process runs on");
+      await("to stop", node, () -> runsOn.filter(_ -> !hasEnded.getAsBoolean()));
+    }
+  }
+
+  private void awaitReturn(Node node) {
+    await("to be back", node, () -> node.isStore() ? lackOfStoreNode(node) : lackOfServer(node));
+  }
+
+  private Optional<String> lackOfStoreNode(Node node) {
+    StoreStatus store = lookout.store().orElseThrow();
+    Address address = Address.parse(node.address());
+    if (store.nodeAt(address).filter(store::hasCaughtUp).isEmpty()) {
+      return Optional.of(store.describe(address));
+    }
+    return Optional.of("the store is not serving")
+        .filter(_ -> store.health() == StoreStatus.Health.UNAVAILABLE);
+  }
+
+  private Optional<String> lackOfServer(Node node) {
+    Optional<Server> server =
+        lookout
+            .servers()
+            .flatMap(it -> it.find(node.address()))
+            .filter(it -> !oldProcesses.contains(it.member()));
+    return Optional.of(server.isEmpty() ? "no answer" : "it does not serve")
+        .filter(_ -> server.filter(Server::isUp).isEmpty());
+  }
+
+  private void await(String what, Node node, Supplier<Optional<String>> obstacle) {
+    long startNanos = System.nanoTime();
+    String printed = "";
+    while (obstacle.get().orElse(null) instanceof String why) {
+      Duration waited = Duration.ofNanos(System.nanoTime() - startNanos);
+      if (waited.compareTo(options.patience()) > 0) {
+        throw new CommandFailure(
+            "waited %d s for %s %s: %s. Mend that, and run this again to carry on"
+                .formatted(options.patience().toSeconds(), node, what, why));
+      }
+      if (!why.equals(printed) && waited.toSeconds() > 0) {
+        System.out.printf("      Waiting for it %s: %s.%n", what, why);
+        printed = why;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+}

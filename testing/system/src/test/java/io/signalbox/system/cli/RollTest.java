@@ -1,0 +1,112 @@
+package io.signalbox.system.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.system.Eventually;
+import io.signalbox.system.Launcher;
+import io.signalbox.system.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.Watcher.Event.KeeperState;
+import org.apache.zookeeper.ZooDefs.Ids;
+import org.apache.zookeeper.ZooKeeper;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code roll}, {@code local roll} and {@code may-stop}, on real processes. */
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RollTest {
+  private static final int CLIENTS = 24;
+  private static final List<String> STORES = List.of("store-1", "store-2", "store-3");
+
+  @TempDir private Path directory;
+
+  @Test
+  void withASpareServerEachClientMovesOnce() throws Exception {
+    try (LocalCluster cluster = LocalCluster.up(directory, 1, 3)) {
+      assertThat(cluster.local("roll").output()).contains("nothing was changed", "--allow-outage");
+      cluster.stop("server-2");
+      List<ZooKeeper> clients = new ArrayList<>();
+      List<AtomicInteger> moves = new ArrayList<>();
+      for (int number = 0; number < CLIENTS; number++) {
+        ZooKeeper client = Clients.connect(cluster.connectString());
+        client.create("/" + number, null, Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL);
+        AtomicInteger count = new AtomicInteger();
+        client.register(it -> count.addAndGet(it.getState() == KeeperState.SyncConnected ? 1 : 0));
+        clients.add(client);
+        moves.add(count);
+      }
+      Probes probes = new Probes(cluster);
+      cluster.start("server-2");
+      assertThat(probes.get("server-1", "/may-stop").body()).contains("may stop now");
+
+      assertThat(cluster.local("roll", "--only=server").orThrow())
+          .contains("[1/3] Restarting the server " + cluster.server(2), "Restarted 3 nodes");
+
+      Eventually.holds(() -> assertThat(moves).allMatch(it -> it.get() > 0));
+      assertThat(moves).allMatch(it -> it.get() == 1);
+      for (int number = 0; number < CLIENTS; number++) {
+        ZooKeeper client = clients.get(number);
+        assertThat(client.exists("/" + number, false).getEphemeralOwner())
+            .isEqualTo(client.getSessionId());
+        client.close();
+      }
+    }
+  }
+
+  @Test
+  void aRollThatFailedWithANodeDownCarriesOnWithThatNode() throws Exception {
+    try (LocalCluster cluster = LocalCluster.up(directory, 3, 1)) {
+      Probes probes = new Probes(cluster);
+      Clients.create(cluster.connectString(), "/kept");
+      Eventually.holds(
+          () -> assertThat(probes.get("store-1", "/spare").statusCode()).isEqualTo(200));
+      assertThat(probes.get("server-1", "/may-stop").body()).contains("no other server");
+      assertThat(mayStop("nobody:1").output()).contains("has no node 'nobody:1'");
+      assertThat(roll("true", "--wait-seconds=2").output()).contains("the old process runs on");
+
+      // It stops the second node, and fails to start it.
+      String command =
+          """
+          cd '%s'; signalbox='%s'
+          node=$("$signalbox" local status --dir . | awk -v it="$NODE_HOST:$NODE_PORT" '$4 == it { print $1 }')
+          echo "$NODE_ROLE $node" >>calls
+          "$signalbox" local stop --dir . "$node"
+          [ "$(wc -l <calls)" != 2 ] && "$signalbox" local start --dir . "$node"
+          """
+              .formatted(directory, Path.of("../../bin/signalbox").toAbsolutePath());
+      Launcher.Result failed = roll(command);
+      assertThat(failed.status()).isEqualTo(1);
+      assertThat(failed.output()).contains("[2/3]", "exited with 1").doesNotContain("[3/3]");
+
+      String first = Files.readAllLines(directory.resolve("calls")).getFirst().split(" ")[1];
+      assertThat(probes.get(first, "/ready").statusCode()).isEqualTo(200);
+      assertThat(probes.get(first, "/spare").statusCode()).isEqualTo(503);
+      assertThat(probes.get(first, "/may-stop").body()).contains("may not stop", "no answer");
+      assertThat(mayStop(first.replace("store-", "")).status()).isEqualTo(3);
+
+      assertThat(roll(command).orThrow()).contains("Carrying on", "Restarted 3 nodes");
+      List<String> calls = Files.readAllLines(directory.resolve("calls"));
+      assertThat(calls).hasSize(4).containsAll(STORES.stream().map("store "::concat).toList());
+      assertThat(calls.get(2)).isEqualTo(calls.get(1));
+      assertThat(directory.resolve("notes")).doesNotExist();
+      assertThat(Clients.exists(cluster.connectString(), "/kept")).isTrue();
+    }
+  }
+
+  private Launcher.Result mayStop(String node) {
+    return Launcher.run("may-stop", "--dir", directory, node);
+  }
+
+  private Launcher.Result roll(String command, String... more) {
+    List<Object> words = new ArrayList<>(List.of("roll", "--dir", directory, "--only=store"));
+    words.addAll(List.of("--notes", directory.resolve("notes"), "--exec", command));
+    words.addAll(List.of(more));
+    return Launcher.run(words.toArray());
+  }
+}
