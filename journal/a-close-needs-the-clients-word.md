@@ -26,6 +26,6 @@ We built only the first.
 | Send no event for 2T/3 before the close. A client that still pings has heard something later. | Every planned move would hold up events, and with them replies, for 20 s at the usual timeout. |
 | Trust a close only if the client is back sooner than silence would have sent it. | It catches a link that went dead, but not a proxy that closes both sides. And a client that has to wait for a server gets its repeats. |
 
-What is left is [a stated limit](../docs/develop/more-guarantees.md#persistent-and-recursive-watches).
+What is left is [a stated limit](../docs/develop/guarantees.md#persistent-and-recursive-watches).
 
 **The test.** `PlannedMoveTest.aClientThatLacksItsLastReplyGetsWhatItsProxyDropped`.

@@ -18,7 +18,7 @@ To refuse is no way out either: a second restore looks just like a first. So som
 | One note for each account. | Unrelated trees would raise each other's counters. |
 | **One for each account and tree, besides that in the directory.** | Chosen, and the only one built. The later of the two counts. |
 
-A restore that shares neither with the last still cannot know of it. Nor can any margin take a counter across 2^31. Both are [stated limits](../docs/migrate/from-zookeeper.md#after-a-disaster).
+A restore that shares neither with the last still cannot know of it. Nor can any margin take a counter across 2^31. Both are [stated limits](../docs/recover/data-loss.md).
 
 ## The name
 

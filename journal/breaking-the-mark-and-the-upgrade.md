@@ -25,7 +25,7 @@ Twelve official ones contended for versions and sequential names, checked each r
 | The same with `-Xmx400m`, and then larger and larger values | Each store node paused in turn | 846,628 | Right in two audits. **Cut short** likewise, by 37 MB a second. |
 | Pages at high addresses, with `-Xmx2g` | None | 32,862 | **Cut short** in the same way. |
 | The same with 3 GB. A patch began the nodes' addresses just below 2, 4 and 128 GB, and at 253 GB. | Wipes, a kill of all in a checkpoint, logs cut in half, a flipped bit | 280,672 | Right in five audits. Its time ended before the last deletes, so **memory that is given back was not measured.** |
-| From cb78f24f: forward, back, forward, confirmed | Kills of servers and store nodes, a pause, a kill during the confirmation | 629,803 | Right. The driver took two repeated events for errors, which [the guide allows](../docs/develop/more-guarantees.md#persistent-and-recursive-watches). |
+| From cb78f24f: forward, back, forward, confirmed | Kills of servers and store nodes, a pause, a kill during the confirmation | 629,803 | Right. The driver took two repeated events for errors, which [the guide allows](../docs/develop/guarantees.md#persistent-and-recursive-watches). |
 | The same | A crash beside a dead node and one of 0.3. A mark that outlived a process of 0.3, with the disk rolled back. Kills of all, with the other version started. | 187,734 | Right, and the old mark was not believed. Each version backed the mixed cluster up, and 0.3 restored the file of 0.4. A server of 0.3 that was paused for 3 s answered next to nothing for 4 s more, which we did not trace. |
 | `chaos` of 0.4, upgrading a cluster of cb78f24f | 34 faults and steps | 76,737, of its own clients | All steps went through, but **its time ended before the final read,** so *recovery* was not tested. See below. |
 | `UpgradeTest` | Its own | | **Failed.** See below. |

@@ -20,18 +20,18 @@ So somebody who wrote none of the code listed the promises once more, and record
 | Any one zone may be lost, and five copies survive two nodes | The same | By all three schedules, and by seed 7232. |
 | A backup is a read at one zxid | [Migrating](../docs/migrate/from-zookeeper.md) | By `chaos --backups`. |
 | The same promises hold on FoundationDB | [Its guide](../docs/operate/foundationdb.md) | By its tests, and by chaos. |
-| No client stops a server or expires another's session, and a small request should wait under 3 s | [Greedy clients](../docs/develop/more-guarantees.md#greedy-clients) | By `bench greedy`, alone and beside chaos. |
+| No client stops a server or expires another's session, and a small request should wait under 3 s | [Greedy clients](../docs/develop/guarantees.md#greedy-clients) | By `bench greedy`, alone and beside chaos. |
 
 A second reader, who wrote none of the code either, compared that list with the brief and the guides at `5b918c4`, and added these.
 
 | What is promised | Where | How it was checked |
 |---|---|---|
-| A persistent watch is told of every change, and loses none over a reconnect | [Guarantees](../docs/develop/more-guarantees.md#persistent-and-recursive-watches) | By the record of every run. |
-| A container or a TTL node goes neither early nor late | [Guarantees](../docs/develop/more-guarantees.md#containers-and-ttl-nodes) | The same. |
-| The store commits while each sync takes up to 500 ms | [Guarantees](../docs/develop/more-guarantees.md#slow-disks) | In part. `--all-faults` and *network* slow the disks and judge the answers, but only `SlowServiceTest` and `SlowHardwareTest` demand progress meanwhile. |
-| A node that is stopped with SIGTERM passes on its work, and a server sheds sessions without harming them | [Deploying](../docs/operate/resize.md#restarting) | In part. Chaos stops both kinds of node and judges the answers. The rest is left to `DrainTest` and `SheddingTest`. |
+| A persistent watch is told of every change, and loses none over a reconnect | [Guarantees](../docs/develop/guarantees.md#persistent-and-recursive-watches) | By the record of every run. |
+| A container or a TTL node goes neither early nor late | [Guarantees](../docs/develop/guarantees.md#containers-and-ttl-nodes) | The same. |
+| The store commits while each sync takes up to 500 ms | [Guarantees](../docs/develop/guarantees.md#capacity) | In part. `--all-faults` and *network* slow the disks and judge the answers, but only `SlowServiceTest` and `SlowHardwareTest` demand progress meanwhile. |
+| A node that is stopped with SIGTERM passes on its work, and a server sheds sessions without harming them | [Deploying](../docs/operate/restart.md) | In part. Chaos stops both kinds of node and judges the answers. The rest is left to `DrainTest` and `SheddingTest`. |
 | Commits resume in under half a second when the leader fails | [The store](../store/builtin/README.md#when-something-fails) | Not here: the checker sets no such limit. |
-| A full store refuses only what would make it grow | [Guarantees](../docs/develop/more-guarantees.md#a-full-store) | Not here. `FullStoreTest` checks it. |
+| A full store refuses only what would make it grow | [Guarantees](../docs/develop/guarantees.md#a-full-store) | Not here. `FullStoreTest` checks it. |
 | A store grows from one node, and its founder does not serve from an old disk | [Deploying](../docs/operate/resize.md#growing-from-one-node) | Not here. `GrowingFromOneNodeTest` and `FounderTest` check it. |
 | Sessions, locks and watches outlive an upgrade and a rollback | [Upgrading](../docs/operate/upgrade.md) | Not here. `UpgradeTest` runs the same checker through both. |
 | They outlive a cut-over from ZooKeeper, and an unfinished import or restore is never served | [Migrating](../docs/migrate/from-zookeeper.md) | Not here. `ImportTest`, `FollowingImportTest` and `BackupAndRestoreTest` cover those commands. |

@@ -17,7 +17,7 @@ sessions, watches, transactions, writes, the tree, expiry, limits, shedding and 
 | *no-early-expiry*, *final*, *prompt-cleanup* | Leases, late heartbeats, fences, racing terminations, and who expires sessions while servers stop. |
 | *sequential* | Runs of reserved numbers across unknown outcomes, and names that are ruled out unread. |
 | ACLs | Answers that sessions share, forwarded ids, and events that are replayed or inferred. |
-| [Greedy clients](../docs/develop/more-guarantees.md#greedy-clients) | Each budget when a connection closes in the middle of a step, each bound that counts items whose size a client chooses, and each invariant that a request could trip. |
+| [Greedy clients](../docs/develop/guarantees.md#greedy-clients) | Each budget when a connection closes in the middle of a step, each bound that counts items whose size a client chooses, and each invariant that a request could trip. |
 
 ## What was found
 
@@ -61,4 +61,4 @@ Some 7,000 more seeds ran on earlier versions, and gave no wrong answer. But 14 
 
 ## Not covered
 
-Import, backup, the console and the audit log were not read. Several contended nodes can still each have one multi under way that reads as much as the largest read, as [the guide](../docs/operate/security.md#limits) says.
+Import, backup, the console and the audit log were not read. Several contended nodes can still each have one multi under way that reads as much as the largest read, as [the guide](../docs/reference/limits.md) says.

@@ -43,7 +43,7 @@ After a start on an old copy, a session that was granted in the first moments wa
   We killed three store nodes under a running server, deleted their marks, and timed a lock's holder from the election to its next write. In six starts each, taken in alternate runs, that took 0.39 to 0.75 s, and 0.49 to 0.82 s on 0.5. The load average was about 55 on 32 cores, so no difference shows. The session and the names went on. In one more run an archive had no gap after three such starts, and a standby was promoted with nothing lost.
 - A tree's zxids now follow its ceiling, at about twice the store's own rate. No jump goes past 2^62, so the jumps end 11 years after the tree's 1 January, and 21 years of numbers are then left.
 - A clock that is ahead costs at most a year of the ceiling at a start. So a snapshot that is older than a year needs `reopen --set-back`.
-- **An old primary that is started again after a forced promotion, with its servers, gives out higher tokens than its promoted standby,** until it is stopped. They used to be lower. It cannot tell that start from a rollback, and [the guide](../docs/recover/standby.md#promoting-it) already said to start no server there. [A copy now leads its original](a-copy-leads-its-original.md), which mends that.
+- **An old primary that is started again after a forced promotion, with its servers, gives out higher tokens than its promoted standby,** until it is stopped. They used to be lower. It cannot tell that start from a rollback, and [the guide](../docs/recover/standby.md#promote-it) already said to start no server there. [A copy now leads its original](a-copy-leads-its-original.md), which mends that.
 - A restore has less slack for a clock that is behind, since the tree may have been at its ceiling at its last cold start.
 - If a witness reports late, the servers that have served since exit once, as after any loss that is older than their watermark.
 

@@ -64,7 +64,7 @@ So the harm is more than the late event that the guide named. It reaches the ses
 The second run is a control, and does not replace the first. With only the imitation's piece size changed in the code, none of these complaints came.
 
 **A drain behind a proxy loses events.** The control's 49 are events of persistent watches that never came, to one Java and one Go client. Each had been on a server of 0.4 as it drained, while the recorder took that client's frames, threw them away, and then closed in order.
-The server [took them to have arrived](events-that-have-arrived.md). That is a [stated loss](../docs/develop/more-guarantees.md#persistent-and-recursive-watches), but it is new in 0.4, and a proxy that fails in this way during a drain would cause it.
+The server [took them to have arrived](events-that-have-arrived.md). That is a [stated loss](../docs/develop/guarantees.md#persistent-and-recursive-watches), but it is new in 0.4, and a proxy that fails in this way during a drain would cause it.
 Today's recorder resets such a link, so today's `chaos` cannot show it.
 
 ## What was not checked

@@ -24,7 +24,7 @@ Java reads certificates with a byte order mark, Windows line ends or a comment, 
 
 ## Settings that cannot take effect
 
-We went through all the settings, and [the guide](../docs/operate/resize.md#the-configuration-file) has the table. Three rules keep the refusals from doing harm.
+We went through all the settings, and [the guide](../docs/operate/configure.md) has the table. Three rules keep the refusals from doing harm.
 
 - A default that is written out is no mistake, unless it promises what is not so: `server.require-certificate=true` without TLS, or `store.copies=3` on a store of five.
 - Nor is a setting of another role, or one that the example file has, or one that an explicit switch turns off, as `console.access=off` does `console.users`.

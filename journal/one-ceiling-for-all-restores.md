@@ -31,6 +31,6 @@ A ceiling cannot work for names: 2^31 of them over eight years are 8 a second. W
 | **A restore leaves a note beside its backup.** | Chosen. It has the names that its tree has skipped, and the next restore adds those. To add only the difference between the two trees failed a random test. It lowers no margin, and also carries an `--above`. It fails if the files are in different directories, and the command says so. |
 
 We looked again for a margin that needs no note. A restore that knows only its backup and the clock must clear a restore of any older backup, whose margin is 1,000 for each second of that one's age.
-So even a fresh backup would need 1,000 for each second of the tree's life, which passes 2^31 in 25 days. To cover only backups of the last week would add 600 million to every counter at every restore. It stays [a stated limit](../docs/migrate/from-zookeeper.md#after-a-disaster).
+So even a fresh backup would need 1,000 for each second of the tree's life, which passes 2^31 in 25 days. To cover only backups of the last week would add 600 million to every counter at every restore. It stays [a stated limit](../docs/recover/data-loss.md).
 
 **Tests.** `RecoveryTest` makes 100 random histories of 24 backups and restores of a tree that serves as fast as FoundationDB can. `BackupAndRestoreTest.norThoughABackupOfTheRestoredClusterIsRestoredInBetween` is the example.

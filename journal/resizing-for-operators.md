@@ -24,7 +24,7 @@ These were weighed on paper. None of them is a matter of speed.
 
 We took the second of each. `--join` only supplies the seeds and finds the node's own address, so the same command restarts the
 node later. It refuses a seed that is the node itself. `local add` and `local remove` rewrite `store.nodes`, so no wiped node of a local
-cluster can found a second store, and [the guide](../docs/operate/resize.md#growing) tells operators to do the same.
+cluster can found a second store, and [the guide](../docs/operate/resize.md#add-store-nodes) tells operators to do the same.
 
 In the simulator, resizing is one more fault among the others, and excuses nothing. A run must end with a balanced store. We
 measured seeds 1 to 1,000, and all passed. They added 576 nodes, removed 235 that were running and 83 that were out, lost a zone 298 times,

@@ -83,7 +83,7 @@ The two seeds failed at `8548b163`, and were run as they were then:
 
 - **P3, P5, P7, P25 and P44.** The imitation of Go in version 0.2's `chaos` lists its watches in short pieces, each once the last is answered, and lets requests overtake them. A server now takes a short piece
   for the last. So that client gets replies before its events, and events out of order or with a wrong zxid, also once the upgrade is confirmed. The examples of *durable* and *fresh* were drawn from such zxids.
-  We traced two cases. The stock Go client cuts only full pieces, and this version's imitation now does the same, so this version's `chaos` does not show it. But [the rehearsal of an upgrade](../docs/operate/upgrade.md#rehearsing) fails.
+  We traced two cases. The stock Go client cuts only full pieces, and this version's imitation now does the same, so this version's `chaos` does not show it. But [the rehearsal of an upgrade](../docs/operate/upgrade.md#rolling-back) fails.
 - **P7.** A persistent watch gets events again after a reconnect, back to its client's last reply. That showed in nearly every run. The scripts' clients lost no event, and none of their one-shot watches fired twice.
 - **P11.** With syncs of 300 to 500 ms, a client that dies just after it has resumed keeps its lock for up to T + 6.2 s. After a ping it is at most T + 4.7 s.
   By reading, the handshake is dated up to 1.5 s after its arrival, and a cleanup on such disks has less than that to spare.

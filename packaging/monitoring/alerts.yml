@@ -1,6 +1,7 @@
 # Alert rules for Prometheus, which expect the jobs and the label of prometheus.yml.
 # Each is a quantity, a comparison and a threshold, so that the last is easy to change. A constant in
 # a divisor keeps a cluster that is small or idle from setting off an alert on a ratio.
+# docs/recover/runbooks.md has a section for each alert, under its name.
 groups:
   - name: signalbox
     rules:

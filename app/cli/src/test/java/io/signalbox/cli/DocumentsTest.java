@@ -67,6 +67,21 @@ class DocumentsTest {
   }
 
   @Test
+  void everyAlertHasARunbook() throws IOException {
+    List<String> alerts =
+        Pattern.compile("- alert: (\\w+)")
+            .matcher(Files.readString(ROOT.resolve("packaging/monitoring/alerts.yml")))
+            .results()
+            .map(alert -> alert.group(1).toLowerCase(Locale.ROOT))
+            .toList();
+
+    assertThat(anchors(DOCS.resolve("recover/runbooks.md")))
+        .filteredOn(heading -> heading.startsWith("signalbox"))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(alerts);
+  }
+
+  @Test
   void everyPageThatASourceOrAPackagedFileNamesExists() throws IOException {
     List<Path> files = new ArrayList<>(sources());
     files.addAll(filesBelow(ROOT.resolve("packaging")));

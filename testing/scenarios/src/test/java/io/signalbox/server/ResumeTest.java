@@ -264,7 +264,7 @@ class ResumeTest {
 
   /**
    * A spent watch in doubt may fire again for these. See the quirks in
-   * docs/develop/compatibility.md.
+   * docs/develop/clients.md.
    */
   private static boolean cannotWait(Library library) {
     return library == Library.NODE || library == Library.C_3_4;

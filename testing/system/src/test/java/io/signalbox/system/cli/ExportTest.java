@@ -38,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Moving back to a real ensemble, as docs/migrate/from-zookeeper.md says to. */
+/** Moving back to a real ensemble, as docs/migrate/to-zookeeper.md says to. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @SuppressWarnings("try") // ZooKeeper's close can be interrupted.
 class ExportTest {

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The move of {@link FollowingImportTest} at a large user's size, under {@code bench fleet}. It
- * prints its times and asserts none. docs/migrate/from-zookeeper.md has the command, which needs
+ * prints its times and asserts none. app/importer/README.md has the command, which needs
  * about 60 GB.
  */
 @EnabledIfSystemProperty(named = "cut-over.nodes", matches = "[0-9]+")

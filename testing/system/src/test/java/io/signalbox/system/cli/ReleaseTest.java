@@ -52,6 +52,24 @@ class ReleaseTest {
   }
 
   @Test
+  void noPageOfItLinksToAFileThatItLacks() throws IOException {
+    Pattern link = Pattern.compile("(?m)(?:]\\(|^\\[.*]: )([^)#:\\s]+)(?:[)#]|$)");
+    List<Path> targets = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(home)) {
+      for (Path page : files.filter(it -> it.toString().endsWith(".md")).toList()) {
+        if (!page.startsWith(home.resolve("jre"))) {
+          link.matcher(Files.readString(page))
+              .results()
+              .forEach(it -> targets.add(page.resolveSibling(it.group(1)).normalize()));
+        }
+      }
+    }
+
+    assertThat(targets).filteredOn(target -> !Files.exists(target)).isEmpty();
+    assertThat(targets).contains(home.resolve("testing/bench/README.md"));
+  }
+
+  @Test
   void nodesServeFromTheExampleConfigurationOnTheBundledJavaWithNoTestCode() throws Exception {
     Programs.run(signalbox("certificates", "--dir", directory.resolve("certificates")));
     List<Process> nodes = new ArrayList<>();
