@@ -262,10 +262,7 @@ class ResumeTest {
     return event.equals(new Event(change.watch(), change.type(), zxid));
   }
 
-  /**
-   * A spent watch in doubt may fire again for these. See the quirks in
-   * docs/develop/clients.md.
-   */
+  /** A spent watch in doubt may fire again for these. See the quirks in docs/develop/clients.md. */
   private static boolean cannotWait(Library library) {
     return library == Library.NODE || library == Library.C_3_4;
   }

@@ -27,8 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The move of {@link FollowingImportTest} at a large user's size, under {@code bench fleet}. It
- * prints its times and asserts none. app/importer/README.md has the command, which needs
- * about 60 GB.
+ * prints its times and asserts none. app/importer/README.md has the command, which needs about 60
+ * GB.
  */
 @EnabledIfSystemProperty(named = "cut-over.nodes", matches = "[0-9]+")
 @Timeout(value = 1800, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
