@@ -17,12 +17,23 @@ later, so the copy had children past its counter, and a create that fails does n
 
 With the fix, both copies of the same queue went on just after their last job. The same lines counted grandchildren as children if a dump lacked the level between, so that `"nextSequence":4` gave the name 2. That is fixed too.
 
-## What is open
+## A copied TTL node ended before its children came
 
-- **A copied TTL node can end before its children come,** since it is created up to sixteen batches ahead of them. With a TTL of 200 ms and `--rate 1`, six of eight went. Their children are listed as orphans, and the command exits with 3. `TreeCommandsTest` has the case. Such a node should commit together with its first child.
-- A dry run says `create` past a hard quota and under an ephemeral, since it cannot tell those from a parent that it would have made. A run that fails or is killed does not print its number, and has no last line in the audit log. The guide now states the first and the last of these.
-- `set --create` writes to a cluster that awaits its import. `standby` then refuses that store as not empty.
-- `get` answers without a warning from a primary that a promotion has stopped. `/keeper`, which the servers make up, is no node to these commands.
+It is created up to sixteen batches ahead of them. With a TTL of 200 ms and `--rate 1`, six of eight went, and their children were listed as orphans.
+
+| Option | Verdict |
+|---|---|
+| Commit it together with its first child | Our first idea, and not enough. If that child has a TTL too, both can go before the second comes. A container can go in the same way. |
+| Create it as persistent, and give it its TTL at the end | No node can change its type, and a killed run would leave it for ever. |
+| **Each child carries such a parent, and creates it again in its own transaction if it has gone.** | Chosen. It holds however batches are split or delayed. A watcher may see the parent come twice. Its next sequential number is raised at the end, since it has lost count. |
+
+## Smaller faults
+
+- A dry run said `create` under an ephemeral, since it took every missing parent for one that it would have made. Its children now carry their parents in the same way, so it needs no such guess.
+- It did so past a hard quota too, which no one batch filled. It now adds up the nodes that it would create. It still misses what `--overwrite` adds in other batches.
+- A run printed its number only at its end, and one that failed had no last line in the audit log. Now the number comes first, and a failure is logged with its count and its reason. A killed run still has no last line.
+- `set --create` wrote to a cluster that awaited its import, and `get` answered from a stopped primary without a word. One check now refuses every change to a store that serves no clients, and warns of every read.
+- `/keeper`, which the servers make up, was no node to these commands. They now see it as a client does.
 
 ## What held
 

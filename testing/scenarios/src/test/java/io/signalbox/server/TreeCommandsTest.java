@@ -45,7 +45,6 @@ import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator walks, copies, compares and deletes subtrees of a store that serves. */
 class TreeCommandsTest extends WithOperator {
@@ -198,9 +197,6 @@ class TreeCommandsTest extends WithOperator {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A node is created some batches ahead of its children",
-      withExceptions = AssertionError.class)
   void aCopiedNodeDoesNotExpireBeforeItsChildrenHaveCome() {
     client.make("/t");
     for (int i = 0; i < 200; i++) {
@@ -214,6 +210,35 @@ class TreeCommandsTest extends WithOperator {
     copy("/t", "/u", false);
 
     assertThat(differences("/t", "/u")).isEmpty();
+  }
+
+  @Test
+  void norIsItsLastChildLostIfTheFirstHasExpired() {
+    List<Item.Node> read = new ArrayList<>();
+    client.must(Client.container("/t"), Client.withTtl("/t/q", Duration.ofMillis(200)));
+    client.must(Client.withTtl("/t/q/job-0000000000", Duration.ofMillis(200)));
+    client.must(create("/t/q/job-", SEQUENTIAL));
+    nodes("/t").forEach(read::add);
+    rate = 1;
+    listener = (path, _) -> rig.runFor(Duration.ofSeconds(path.endsWith("00") ? 90 : 0));
+
+    Copy.run(read.iterator(), "/t", it -> Subtrees.moved(it, "/t", "/u"), false, editor(false));
+
+    assertThat(clientsWalk("/u")).containsExactly("/u", "/u/q", "/u/q/job-0000000001");
+    assertThat(client.call(create("/u/q/job-", SEQUENTIAL)).path()).endsWith("0002");
+  }
+
+  @Test
+  void aDryRunForeseesWhatAnEphemeralKeepsOut() {
+    client.make("/t", "/u");
+    plant("/t/a", 600, 1);
+    plant("/t/b", 700, 2);
+    client.must(create("/u/a", Client.EPHEMERAL));
+
+    for (Editor run : List.of(copy("/t", "/u", false, true), copy("/t", "/u", false))) {
+      assertThat(run.count(Result.CREATED)).isEqualTo(700);
+      assertThat(run.count(Result.NO_PARENT)).isEqualTo(599);
+    }
   }
 
   @Test
@@ -298,6 +323,29 @@ class TreeCommandsTest extends WithOperator {
         .hasMessageContaining("a hard quota has no room");
 
     assertThat(clientsWalk("/u")).hasSizeLessThanOrEqualTo(100);
+    rig.runFor(Duration.ofSeconds(2));
+    assertThat(audited.getLast())
+        .contains("failed, %d created".formatted(clientsWalk("/u").size() - 1), "a hard quota");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1999, 2000})
+  void aDryRunForeseesThatThoughNoBatchWouldFillIt(int limit) {
+    plant("/t", 2000, 1);
+    client.make("/u", "/zookeeper/quota/u");
+    byte[] limits = ("countHardLimit=" + limit).getBytes(UTF_8);
+    client.must(create("/zookeeper/quota/u/zookeeper_limits", limits, PERSISTENT));
+
+    if (limit < 2000) {
+      assertThatThrownBy(() -> copy("/t", "/u", false, true)).hasMessageContaining("a hard quota");
+    } else {
+      assertThat(copy("/t", "/u", false, true).count(Result.CREATED)).isEqualTo(1999);
+    }
+  }
+
+  @Test
+  void theNodesThatServersMakeUpAreThereAsForAClient() {
+    assertThat(nodes("/keeper").map(Item.Node::path)).hasSize(3).isEqualTo(clientsWalk("/keeper"));
   }
 
   @Test
@@ -326,7 +374,7 @@ class TreeCommandsTest extends WithOperator {
 
     assertThatThrownBy(() -> copy("/t", "/u", false)).hasMessageContaining("has not shrunk");
 
-    assertThat(said).singleElement().asString().startsWith("Waiting");
+    assertThat(said).hasSize(2).last().asString().startsWith("Waiting");
     assertThat(rig.connect(0).call(create("/mine", PERSISTENT)).error()).isEqualTo(ErrorCode.OK);
   }
 
@@ -387,7 +435,11 @@ class TreeCommandsTest extends WithOperator {
   }
 
   private Editor copy(String from, String to, boolean overwrites) {
-    Editor editor = editor(false);
+    return copy(from, to, overwrites, false);
+  }
+
+  private Editor copy(String from, String to, boolean overwrites, boolean isDry) {
+    Editor editor = editor(isDry);
     Copy.run(nodes(from).iterator(), from, it -> Subtrees.moved(it, from, to), overwrites, editor);
     return editor;
   }

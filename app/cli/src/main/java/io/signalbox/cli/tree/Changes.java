@@ -79,7 +79,7 @@ final class Changes {
     wordings.forEach(it -> byResult.put(it.result, it));
     Map<Result, Long> counts = new EnumMap<>(Result.class);
     // It has a thread of its own, beside the one that reads.
-    try (LiveTree tree = new LiveTree(configuration());
+    try (LiveTree tree = LiveTree.toChange(configuration());
         Output out = Output.standard()) {
       Counter counter = new Counter(isDry ? "Looked at" : "Done", out);
       Editor editor =
@@ -88,9 +88,7 @@ final class Changes {
               run,
               InstantSource.system(),
               TransferReport.aside()::say,
-              (path, found) -> {
-                // Its parent would have been created.
-                Result result = isDry && found == Result.NO_PARENT ? Result.CREATED : found;
+              (path, result) -> {
                 long count = counts.merge(result, 1L, Long::sum);
                 if (byResult.get(result) instanceof Wording wording
                     && !wording.mark.isEmpty()
@@ -104,7 +102,9 @@ final class Changes {
       } catch (TransferFailure | CommandFailure | FormatMismatch failure) {
         throw new CommandFailure(
             Table.cell(requireNonNull(failure.getMessage()))
-                + (isDry ? "" : ". It may be half done: run it again to finish"));
+                + (isDry
+                    ? ""
+                    : ". Run 0x%x may be half done: run it again to finish".formatted(run.id())));
       } finally {
         for (Wording each : wordings) {
           long count = counts.getOrDefault(each.result, 0L);

@@ -27,7 +27,7 @@ final class Copying {
               Result.NO_PARENT,
               "orphan",
               "Left out, since their parent has gone or is ephemeral",
-              "",
+              "Would be left out, since their parent is missing or ephemeral",
               true),
           new Wording(
               Result.EPHEMERAL,

@@ -40,7 +40,7 @@ final class CpCommand implements Callable<Integer> {
     if (Subtrees.contains(from, to) || Subtrees.contains(to, from)) {
       throw new CommandFailure("TO must lie neither under FROM nor above it");
     }
-    try (LiveTree tree = new LiveTree(copying.changes.configuration())) {
+    try (LiveTree tree = LiveTree.toChange(copying.changes.configuration())) {
       Stream<Item.Node> nodes = tree.nodes(from, true);
       tree.requireParentOf(to);
       return copying.copy("treeCp", from, nodes.iterator(), from, to);

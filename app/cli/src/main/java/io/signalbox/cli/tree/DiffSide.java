@@ -81,7 +81,7 @@ record DiffSide(Kind kind, String place, Optional<String> path) {
   }
 
   private static Stream<Item.Node> ofCluster(Configuration configuration, String top) {
-    LiveTree tree = new LiveTree(configuration);
+    LiveTree tree = LiveTree.toRead(configuration);
     return LiveTree.nodesOf(tree.source(true), top).onClose(tree::close);
   }
 

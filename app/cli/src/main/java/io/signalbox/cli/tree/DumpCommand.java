@@ -40,7 +40,7 @@ final class DumpCommand implements Runnable {
 
   @Override
   public void run() {
-    try (LiveTree tree = new LiveTree(cluster.configuration())) {
+    try (LiveTree tree = LiveTree.toRead(cluster.configuration())) {
       Stream<Item.Node> nodes = tree.nodes(path, true);
       if (file == null) {
         write(nodes, Output.standard());

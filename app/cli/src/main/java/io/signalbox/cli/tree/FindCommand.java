@@ -77,7 +77,7 @@ final class FindCommand implements Runnable {
   @Override
   public void run() {
     Predicate<Found> isWanted = conditions();
-    try (LiveTree tree = new LiveTree(cluster.configuration());
+    try (LiveTree tree = LiveTree.toRead(cluster.configuration());
         Output out = Output.standard()) {
       tree.require(path, false);
       Counter counter = new Counter("Looked at", out);

@@ -31,7 +31,7 @@ final class GetCommand implements Runnable {
     if (json && raw) {
       throw new CommandFailure("give --json or --raw, but not both");
     }
-    try (LiveTree tree = new LiveTree(cluster.configuration());
+    try (LiveTree tree = LiveTree.toRead(cluster.configuration());
         Output out = Output.standard()) {
       Item.Node node = tree.require(path, true).node();
       byte[] data = node.data() == null ? new byte[0] : node.data();

@@ -3,8 +3,10 @@ package io.signalbox.cli.tree;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.transfer.Target;
+import io.signalbox.cli.transfer.TransferReport;
 import io.signalbox.data.access.BlockingStore;
 import io.signalbox.data.item.Item;
+import io.signalbox.data.stream.StreamState;
 import io.signalbox.data.tree.StoreTree;
 import io.signalbox.data.tree.Subtrees;
 import io.signalbox.data.tree.TreeSource;
@@ -14,6 +16,7 @@ import io.signalbox.server.schema.keys.Paths;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Spliterators;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
@@ -24,10 +27,37 @@ final class LiveTree implements AutoCloseable {
 
   private final Target target;
 
-  LiveTree(Configuration configuration) {
+  /** Warns if clients are served another tree than this one, or none. */
+  static LiveTree toRead(Configuration configuration) {
+    return new LiveTree(
+        configuration, it -> TransferReport.warn(it + ", so this may be out of date"));
+  }
+
+  /** Throws if they are. */
+  static LiveTree toChange(Configuration configuration) {
+    return new LiveTree(
+        configuration,
+        it -> {
+          throw new CommandFailure(it + ", so nothing was changed");
+        });
+  }
+
+  private LiveTree(Configuration configuration, Consumer<String> ifNotServed) {
     target = new Target(configuration);
     try {
       store().requireAnswer(FIRST_ANSWER);
+      StreamState state = store().look(StreamState::in);
+      if (state.isStopped()) {
+        ifNotServed.accept(
+            state.hasMoved()
+                ? "this cluster was stopped for an export or a planned move"
+                : "this cluster was stopped for good by 'signalbox promote'");
+      } else if (state.isLoading()) {
+        ifNotServed.accept(
+            "the import or restore of this store has not finished, or it is a standby");
+      } else if (target.awaitsLoad()) {
+        ifNotServed.accept("this cluster awaits an import or a restore (cluster.await-import)");
+      }
     } catch (RuntimeException failure) {
       target.close();
       throw failure;

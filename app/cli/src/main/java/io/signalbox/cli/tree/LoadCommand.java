@@ -45,7 +45,7 @@ final class LoadCommand implements Callable<Integer> {
     if (to != null) {
       LiveTree.requireWritable(to);
     }
-    try (LiveTree tree = new LiveTree(configuration);
+    try (LiveTree tree = LiveTree.toChange(configuration);
         SortedNodes nodes = new SortedNodes()) {
       String top;
       try {

@@ -40,7 +40,7 @@ final class LsCommand implements Runnable {
     if (Paths.sizeBytes(Paths.child(path, after)) > Paths.MAX_PATH_BYTES + 1) {
       throw new CommandFailure("--after is longer than any name can be");
     }
-    try (LiveTree tree = new LiveTree(cluster.configuration());
+    try (LiveTree tree = LiveTree.toRead(cluster.configuration());
         Output out = Output.standard()) {
       tree.require(path, false);
       TreeSource source = tree.source(false);

@@ -4,9 +4,11 @@ import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.tree.Changes.Wording;
 import io.signalbox.data.item.Item;
 import io.signalbox.data.tree.Removal;
+import io.signalbox.data.tree.Subtrees;
 import io.signalbox.data.tree.TreeSource;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.tree.Edit.Result;
+import io.signalbox.server.tree.KeeperNodes;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -64,12 +66,14 @@ final class RmCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     LiveTree.requireWritable(path);
-    try (LiveTree tree = new LiveTree(changes.configuration())) {
+    try (LiveTree tree = LiveTree.toChange(changes.configuration())) {
       Item.Node top = tree.source(false).node(path).map(TreeSource.Found::node).orElse(null);
       if (top == null) {
         // A run that was interrupted may have done it all.
         System.out.printf("There is no node %s, so nothing was deleted.%n", NodePath.shown(path));
         return 0;
+      } else if (Subtrees.contains(KeeperNodes.TOP, path) && top.czxid() == 0) {
+        throw new CommandFailure("/keeper is the cluster's own, and is not changed here");
       } else if (top.children() > 0 && !isRecursive) {
         throw new CommandFailure(NodePath.shown(path) + " has children: add --recursive");
       }

@@ -60,7 +60,7 @@ final class SetCommand implements Runnable {
     int maxBytes = configuration.get(ClientSettings.SERVER_MAX_REQUEST_BYTES);
     byte[] data = data(maxBytes);
     DumpLine.requireRoom(path, data, maxBytes);
-    try (LiveTree tree = new LiveTree(configuration)) {
+    try (LiveTree tree = LiveTree.toChange(configuration)) {
       var run = Changes.newRun("treeSet", path, isDryRun, 0);
       var editor =
           new Editor(

@@ -42,7 +42,7 @@ public record Quota(String path, Usage soft, Usage hard) {
         || (change.bytes() > 0 && hard.bytes() != UNLIMITED);
   }
 
-  boolean refuses(Usage change, Usage before) {
+  public boolean refuses(Usage change, Usage before) {
     Usage after = before.plus(change);
     return (change.nodes() > 0 && after.nodes() > hard.nodes())
         || (change.bytes() > 0 && after.bytes() > hard.bytes());

@@ -10,7 +10,10 @@ import io.signalbox.server.schema.nodes.Acls;
 import io.signalbox.server.schema.nodes.Lifespan;
 import io.signalbox.server.schema.nodes.Node;
 import io.signalbox.server.schema.nodes.Nodes.Aspect;
+import io.signalbox.server.schema.nodes.Usage;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import org.apache.zookeeper.data.ACL;
 import org.jspecify.annotations.Nullable;
@@ -51,10 +54,19 @@ public abstract sealed class Edit {
     this.path = path;
   }
 
-  /** Creates a node that is missing. One that differs is set only if it overwrites. */
+  /**
+   * Creates a node that is missing. One that differs is set only if it overwrites.
+   *
+   * @param parent is applied first if the node's parent is missing too
+   */
   public static Edit put(
-      String path, byte @Nullable [] data, List<ACL> acl, Lifespan lifespan, boolean overwrites) {
-    return new Put(path, data, acl, lifespan, overwrites);
+      String path,
+      byte @Nullable [] data,
+      List<ACL> acl,
+      Lifespan lifespan,
+      boolean overwrites,
+      @Nullable Edit parent) {
+    return new Put(path, data, acl, lifespan, overwrites, parent);
   }
 
   /** A version of -1 stands for any. */
@@ -66,7 +78,7 @@ public abstract sealed class Edit {
   public static Edit setOrCreate(String path, byte @Nullable [] data) {
     return new Write(
         new Request.SetData(path, data, -1),
-        put(path, data, Acls.decode(Acls.OPEN), Lifespan.UNLIMITED, false));
+        put(path, data, Acls.decode(Acls.OPEN), Lifespan.UNLIMITED, false, null));
   }
 
   /** Deletes a node that has no children. */
@@ -86,6 +98,11 @@ public abstract sealed class Edit {
   /** About what it adds to a transaction. */
   public int weightBytes() {
     return TreeTransaction.weightBytes(path);
+  }
+
+  /** What a node that it creates counts for in a quota. */
+  public Usage usageIfCreated() {
+    return Usage.ZERO;
   }
 
   abstract void prefetch(Wants wants);
@@ -111,9 +128,17 @@ public abstract sealed class Edit {
     private final Operation create;
     private final Lifespan lifespan;
     private final boolean overwrites;
+    private final @Nullable Edit parent;
 
-    Put(String path, byte @Nullable [] data, List<ACL> acl, Lifespan lifespan, boolean overwrites) {
+    Put(
+        String path,
+        byte @Nullable [] data,
+        List<ACL> acl,
+        Lifespan lifespan,
+        boolean overwrites,
+        @Nullable Edit parent) {
       super(path);
+      this.parent = parent;
       this.lifespan = lifespan.plain();
       this.overwrites = overwrites;
       if (lifespan.isContainer()) {
@@ -138,15 +163,31 @@ public abstract sealed class Edit {
     }
 
     @Override
+    public Usage usageIfCreated() {
+      return new Usage(1, request.data() == null ? 0 : request.data().length);
+    }
+
+    @Override
     void prefetch(Wants wants) {
       wants.node(path);
       create.prefetch(wants);
+    }
+
+    private void createMissingAncestors(TreeTransaction txn, Caller operator) {
+      Deque<Put> missing = new ArrayDeque<>();
+      Edit next = parent;
+      while (next instanceof Put put && !txn.node(put.path, Aspect.IDENTITY).exists()) {
+        missing.push(put);
+        next = put.parent;
+      }
+      missing.forEach(it -> it.create.apply(txn, operator));
     }
 
     @Override
     Result apply(TreeTransaction txn, Caller operator) {
       Node node = txn.node(path, Aspect.IDENTITY);
       if (!node.exists()) {
+        createMissingAncestors(txn, operator);
         return resultOf(create.apply(txn, operator), Result.CREATED, Result.NO_PARENT);
       } else if (node.identity().owner() != 0
           || !node.identity().lifespan().plain().equals(lifespan)) {

@@ -13,6 +13,7 @@ import io.signalbox.server.schema.nodes.Nodes;
 import io.signalbox.server.schema.nodes.Nodes.Aspect;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The read-only nodes from which ClickHouse learns what it may send. No row holds them, and the
@@ -92,6 +93,11 @@ public final class KeeperNodes {
     return cover(path)
         && tree.format() >= Release.FORMAT_0_6
         && !tree.node(TOP, Aspect.EXISTENCE).exists();
+  }
+
+  /** The one at this path, if they stand in for whatever is stored there. It may miss. */
+  public static Optional<Node> servedAt(String path, Tree tree) {
+    return areServedAt(path, tree) ? Optional.of(node(path)) : Optional.empty();
   }
 
   static Node node(String path) {

@@ -139,6 +139,8 @@ class TreeTest {
 
     assertThat(walk("/again")).isEqualTo(walk("/odd"));
     assertThat(tree("get", "/again/at").orThrow()).isEqualTo("@pom.xml");
+    assertThat(tree("ls", "/keeper").orThrow()).contains("feature_flags");
+    assertThat(tree("rm", "-r", "--yes", "/keeper").output()).contains("the cluster's own");
     assertThat(tree("get", "/again/bytes").output()).contains("not plain text");
     String odd = tree("find", "/odd", "--name", "*é*").orThrow().strip();
     assertThat(odd + tree("get", "--json", odd).orThrow() + tree("ls", "/odd").orThrow() + lines)
@@ -189,6 +191,10 @@ class TreeTest {
       status = FourLetterWordMain.send4LetterWord("127.0.0.1", real.address().getPort(), "srvr");
     }
     try (LocalCluster imported = up(directory.resolve("imported"), "cluster.await-import=true")) {
+      assertThat(
+              Launcher.run("tree", "set", "--create", "/a", "b", "--dir", imported.directory())
+                  .output())
+          .contains("awaits an import", "nothing was changed");
       String zxid = status.replaceAll("(?s).*Zxid: (\\w+).*", "$1");
       Launcher.run("import", "--last-zxid", zxid, "--dir", imported.directory(), data).orThrow();
       // Its containers and TTL nodes have children, so neither side reaps them.
@@ -207,6 +213,11 @@ class TreeTest {
                     .orThrow())
             .contains("Alike: 12.");
       }
+      Path backup = directory.resolve("last");
+      Launcher.run("local", "stop", "server-1", "--dir", imported.directory()).orThrow();
+      Launcher.run("backup", "--planned-move", backup, "--dir", imported.directory()).orThrow();
+      assertThat(Launcher.run("tree", "ls", "--dir", imported.directory()).orThrow())
+          .contains("warning: this cluster was stopped", "zookeeper");
     }
   }
 

@@ -21,7 +21,9 @@ import java.util.function.UnaryOperator;
  * finishes what the first began. Ephemerals are left out, since a copied lock would never go.
  *
  * <p>Batches commit side by side, so none may need another. The few nodes of a batch that can have
- * descendants in later ones are therefore committed first, for several batches at once.
+ * descendants in later ones are therefore committed first, for several batches at once. A container
+ * or a node with a TTL may be reaped before all its children have come. So each of those creates it
+ * again if need be, as any node does in a dry run.
  */
 public final class Copy {
   private static final int BATCHES_A_ROUND = 16;
@@ -32,11 +34,15 @@ public final class Copy {
   /** A node whose descendants are still coming. */
   private static final class Open {
     final String path;
+    final Edit edit;
+    final boolean mayBeReaped;
     long nextName;
     long children;
 
-    Open(String path, long nextName) {
-      this.path = path;
+    Open(Edit edit, boolean mayBeReaped, long nextName) {
+      this.path = edit.path();
+      this.edit = edit;
+      this.mayBeReaped = mayBeReaped;
       this.nextName = nextName;
     }
 
@@ -87,16 +93,18 @@ public final class Copy {
       UnaryOperator<String> placeOf,
       boolean overwrites,
       Editor editor) {
-    editor.record("begun, from %s%s".formatted(source, overwrites ? ", overwriting" : ""));
     Copy copy = new Copy(editor, placeOf, overwrites);
-    nodes.forEachRemaining(copy::take);
-    while (!copy.open.isEmpty()) {
-      copy.close();
-    }
-    copy.flushAll();
-    editor.record(
-        "ended, %d created, %d set"
-            .formatted(editor.count(Result.CREATED), editor.count(Result.SET)));
+    editor.perform(
+        "begun, from %s%s".formatted(source, overwrites ? ", overwriting" : ""),
+        () -> {
+          nodes.forEachRemaining(copy::take);
+          while (!copy.open.isEmpty()) {
+            copy.close();
+          }
+          copy.flushAll();
+        },
+        () ->
+            "%d created, %d set".formatted(editor.count(Result.CREATED), editor.count(Result.SET)));
   }
 
   /** Why a node cannot be copied to a place, if that can be told without the tree. */
@@ -123,11 +131,13 @@ public final class Copy {
     while (!open.isEmpty() && !Subtrees.contains(open.peek().path, place)) {
       close();
     }
-    if (!open.isEmpty() && open.peek().path.equals(Paths.parent(place))) {
-      open.peek().count(place);
+    Edit ifOrphaned = null;
+    if (open.peek() instanceof Open parent && parent.path.equals(Paths.parent(place))) {
+      parent.count(place);
+      ifOrphaned = parent.mayBeReaped || editor.isDry() ? parent.edit : null;
     }
-    open.push(new Open(place, Subtrees.nextName(node)));
-    Edit edit = Edit.put(place, node.data(), node.acl(), node.lifespan(), overwrites);
+    Edit edit = Edit.put(place, node.data(), node.acl(), node.lifespan(), overwrites, ifOrphaned);
+    open.push(new Open(edit, node.lifespan().isLimited(), Subtrees.nextName(node)));
     batch.add(edit);
     batchBytes += edit.weightBytes();
     if (batchBytes >= Editor.BATCH_BYTES || batch.size() >= editor.maxEdits()) {
@@ -140,7 +150,9 @@ public final class Copy {
 
   private void close() {
     Open closed = open.pop();
-    if (closed.nextName > closed.children && !editor.isDry()) {
+    // One that was created again has not counted its earlier children.
+    long surelyCounted = closed.mayBeReaped ? Math.min(1, closed.children) : closed.children;
+    if (closed.nextName > surelyCounted && !editor.isDry()) {
       skips.add(Edit.skipNames(closed.path, closed.nextName));
       skipBytes += skips.getLast().weightBytes();
       if (skipBytes >= (long) BATCHES_A_ROUND * Editor.BATCH_BYTES) {

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,7 @@ public final class Editor {
   private final Consumer<String> news;
   private final BiConsumer<String, Result> listener;
   private final ToolTransactions transactions;
+  private final QuotaForecast forecast;
   private final Deque<CompletableFuture<Attempt>> underWay = new ArrayDeque<>();
   private final Map<Result, Long> counts = new EnumMap<>(Result.class);
   private StoreRoom room = StoreRoom.AMPLE;
@@ -117,6 +119,7 @@ public final class Editor {
     // As a client's, its deletions can be undone from an archive.
     var author = new Author(Author.Kind.CLIENT, run.id, run.user, run.host);
     this.transactions = new ToolTransactions(store.newQuotaCache(), author);
+    this.forecast = new QuotaForecast(store);
     this.dueNanos = store.nowNanos();
     if (store.look(StreamState::in).format() == 0) {
       throw new TransferFailure("this store is new: start a server on it first");
@@ -142,8 +145,37 @@ public final class Editor {
     }
   }
 
-  /** Has the audit logs say something of the run, unless that is dry. */
-  void record(String detail) {
+  /** Does the run's work, and has the audit logs say that it has begun, and how it has ended. */
+  void perform(String beginning, Runnable work, Supplier<String> account) {
+    if (!run.isDry) {
+      news.accept("This is run 0x%x".formatted(run.id));
+    }
+    record(beginning);
+    try {
+      work.run();
+    } catch (RuntimeException failure) {
+      try {
+        countThoseUnderWay();
+        record("failed, %s: %.200s".formatted(account.get(), failure.getMessage()));
+      } catch (RuntimeException another) {
+        failure.addSuppressed(another);
+      }
+      throw failure;
+    }
+    record("ended, " + account.get());
+  }
+
+  /** None is tried again. */
+  private void countThoseUnderWay() {
+    while (!underWay.isEmpty()) {
+      Attempt attempt = store.await(underWay.remove());
+      if (attempt.outcome instanceof Outcome.Committed) {
+        noteAll(attempt);
+      }
+    }
+  }
+
+  private void record(String detail) {
     if (run.isDry) {
       return;
     }
@@ -292,14 +324,25 @@ public final class Editor {
       }
       attempt = store.await(begin(edits, failures, null, Result.UNCHANGED));
     }
+    if (noteAll(attempt) instanceof Edit refused) {
+      throw new TransferFailure("a hard quota has no room for " + refused.path());
+    }
+  }
+
+  /** Returns the first edit for which a quota has no room, if any. */
+  private @Nullable Edit noteAll(Attempt attempt) {
+    Edit refused = null;
     for (int i = 0; i < attempt.edits.size(); i++) {
       Edit edit = attempt.edits.get(i);
-      if (attempt.results.get(i) == Result.OVER_QUOTA) {
-        throw new TransferFailure("a hard quota has no room for " + edit.path());
-      } else if (attempt.results.get(i) != Result.NAMES_SKIPPED) {
-        note(edit.path(), attempt.results.get(i));
+      Result result = attempt.results.get(i);
+      if (result == Result.OVER_QUOTA
+          || (run.isDry && result == Result.CREATED && !forecast.admits(edit))) {
+        refused = refused == null ? edit : refused;
+      } else if (result != Result.NAMES_SKIPPED) {
+        note(edit.path(), result);
       }
     }
+    return refused;
   }
 
   private static boolean isOfItsEdits(@Nullable Outcome outcome) {

@@ -47,14 +47,17 @@ public final class Removal {
 
   /** Deletes the nodes, which come in {@linkplain Subtrees#ORDER order}, but for the root. */
   public static void run(Iterator<Item.Node> nodes, boolean takesEphemerals, Editor editor) {
-    editor.record(takesEphemerals ? "begun, with ephemerals" : "begun");
     Removal removal = new Removal(editor, takesEphemerals);
-    nodes.forEachRemaining(removal::take);
-    while (!removal.open.isEmpty()) {
-      removal.close();
-    }
-    removal.flushLate();
-    editor.record("ended, %d deleted".formatted(editor.count(Result.DELETED)));
+    editor.perform(
+        takesEphemerals ? "begun, with ephemerals" : "begun",
+        () -> {
+          nodes.forEachRemaining(removal::take);
+          while (!removal.open.isEmpty()) {
+            removal.close();
+          }
+          removal.flushLate();
+        },
+        () -> "%d deleted".formatted(editor.count(Result.DELETED)));
   }
 
   private void take(Item.Node node) {

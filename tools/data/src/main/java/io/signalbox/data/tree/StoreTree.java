@@ -9,6 +9,7 @@ import io.signalbox.server.schema.cluster.StoredFormat;
 import io.signalbox.server.schema.cluster.VersionSkips;
 import io.signalbox.server.schema.events.ChangeStream;
 import io.signalbox.server.schema.nodes.Node;
+import io.signalbox.server.tree.KeeperNodes;
 import io.signalbox.server.tree.Tree;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,14 +24,14 @@ public record StoreTree(BlockingStore store, boolean readsData) implements TreeS
     return store.beginToLook(
         view -> {
           long misses = view.misses();
-          var _ = StoredFormat.check(view);
+          Tree tree = Tree.of(view, VersionSkips.NONE, StoredFormat.check(view).orElse(0));
           VersionSkips skips = VersionSkips.in(view.get(ChangeStream.markers()));
           List<Answer> answers = new ArrayList<>(questions.size());
           for (Question question : questions) {
             answers.add(
                 switch (question) {
-                  case NodeAt at -> node(at, skips, view);
-                  case ChildrenOf of -> names(of, view);
+                  case NodeAt at -> node(at, skips, tree);
+                  case ChildrenOf of -> names(of, tree);
                 });
           }
           return view.misses() == misses ? answers : List.of();
@@ -42,14 +43,15 @@ public record StoreTree(BlockingStore store, boolean readsData) implements TreeS
     return store.await(asked);
   }
 
-  private Answer node(NodeAt at, VersionSkips skips, ReadView view) {
+  private Answer node(NodeAt at, VersionSkips skips, Tree tree) {
+    ReadView view = tree.view();
     String path = at.path();
     if (!(view.site(path) instanceof Site site)) {
       return MISSING;
     } else if (!readsData) {
       view.wantNodeWithoutData(site);
     }
-    Node stored = view.node(site);
+    Node stored = KeeperNodes.servedAt(path, tree).orElseGet(() -> view.node(site));
     if (!stored.exists()) {
       return MISSING;
     }
@@ -70,9 +72,8 @@ public record StoreTree(BlockingStore store, boolean readsData) implements TreeS
     return new Found(Items.of(path, node, data), dataBytes);
   }
 
-  private static Answer names(ChildrenOf of, ReadView view) {
-    List<String> names =
-        Tree.of(view, VersionSkips.NONE, 0).childrenAfter(of.path(), of.after(), PAGE_NAMES);
+  private static Answer names(ChildrenOf of, Tree tree) {
+    List<String> names = tree.childrenAfter(of.path(), of.after(), PAGE_NAMES);
     return new Names(names, names.size() == PAGE_NAMES);
   }
 }
