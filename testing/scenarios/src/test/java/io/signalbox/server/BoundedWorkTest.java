@@ -373,6 +373,50 @@ class BoundedWorkTest {
   }
 
   @Test
+  void aCountHoldsFewOfItsNamesAtOnce() {
+    fillDirectory(3000, "x".repeat(8000));
+
+    assertThat(countBelow("/d")).isEqualTo(3000);
+  }
+
+  @Test
+  void aCountTakesInListsOfEveryLengthAndTheBuiltInNodes() {
+    int builtIn = countBelow("/");
+    owner.must(create("/zookeeper/quota/q", PERSISTENT));
+    owner.must(times(300, i -> create("/é" + i, PERSISTENT)));
+    for (int parent = 0; parent < 300; parent += 13) {
+      String prefix = "/é" + parent + "/";
+      owner.must(times(parent + 1, i -> create(prefix + i, PERSISTENT)));
+      owner.must(create(prefix + parent + "/deep", PERSISTENT));
+    }
+    int below = IntStream.iterate(0, i -> i < 300, i -> i + 13).map(i -> i + 2).sum();
+
+    assertThat(builtIn).isEqualTo(3);
+    assertThat(countBelow("/")).isEqualTo(builtIn + 1 + 300 + below);
+    assertThat(countBelow("/zookeeper")).isEqualTo(3);
+    assertThat(countBelow("/é299")).isEqualTo(301);
+    assertThat(countBelow("/é1")).isZero();
+  }
+
+  @Test
+  void aCountGoesDownOnlySoManyLevels() {
+    owner.must(times(130, i -> create("/a".repeat(i + 1), PERSISTENT)));
+
+    assertThat(countBelow("/a/a")).isEqualTo(128);
+    assertThat(owner.outcomes(count("/a"))).containsExactly(BAD_ARGUMENTS);
+  }
+
+  private int countBelow(String path) {
+    Client.Frame reply = owner.call(count(path));
+    assertThat(reply.error()).isEqualTo(OK);
+    return reply.read(new GetAllChildrenNumberResponse()).getTotalNumber();
+  }
+
+  private static Op count(String path) {
+    return new Op(OpCode.GET_ALL_CHILDREN_NUMBER, new GetAllChildrenNumberRequest(path));
+  }
+
+  @Test
   void aListingThatCouldFillTheHeapIsRefused() {
     fillDirectory(3000, "x".repeat(8000));
 

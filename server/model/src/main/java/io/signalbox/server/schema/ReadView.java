@@ -60,6 +60,8 @@ public final class ReadView implements TreeSnapshot {
 
   private static final long NO_ALLOWANCE = Long.MAX_VALUE;
 
+  private record Below(String path) {}
+
   private final Store store;
   private final Tables tables;
   private long version;
@@ -72,6 +74,10 @@ public final class ReadView implements TreeSnapshot {
 
   private @Nullable Map<Object, Object> remembered;
   private List<CachedRange> wanted = new ArrayList<>();
+
+  /** The one that the next load takes further, once no range is wanted. */
+  private @Nullable DescendantCount counting;
+
   private long misses;
   private long loadedBytes;
 
@@ -149,7 +155,7 @@ public final class ReadView implements TreeSnapshot {
 
   /** Whether there is anything to {@link #load}. */
   public boolean needsLoading() {
-    return version == FRESH || !wanted.isEmpty();
+    return version == FRESH || !wanted.isEmpty() || counting != null;
   }
 
   /** How many the next load will ask for. */
@@ -274,6 +280,19 @@ public final class ReadView implements TreeSnapshot {
         : get(tables.watchTables().subscribers(site.key(), oneShot, limit));
   }
 
+  /** The stored nodes below a valid path. It is a miss until they have all been counted. */
+  public DescendantCount countBelow(String path) {
+    DescendantCount count = remember(new Below(path), () -> new DescendantCount(path));
+    if (!count.isDone()) {
+      misses++;
+      if (counting == null || counting == count) {
+        counting = count;
+        expect(count.weightBytes());
+      }
+    }
+    return count;
+  }
+
   /** Works out the answer to a question about this read view, unless that has been done. */
   @SuppressWarnings("unchecked") // Equal questions have the same answer.
   public <T> T remember(Object question, Supplier<T> answer) {
@@ -298,8 +317,14 @@ public final class ReadView implements TreeSnapshot {
   /** The same, with so many queries at a time, and no more once it holds so many bytes. */
   public void load(int maxQueries, long maxBytes, Runnable loaded, Runnable failed) {
     List<CachedRange> all = wanted;
+    DescendantCount count = counting;
     wanted = new ArrayList<>(0);
-    load(all, maxQueries, maxBytes, loaded, failed);
+    counting = null;
+    if (all.isEmpty() && count != null) {
+      ask(count.batch(), count::take, loaded, failed);
+    } else {
+      load(all, maxQueries, maxBytes, loaded, failed);
+    }
   }
 
   private void load(
@@ -311,14 +336,8 @@ public final class ReadView implements TreeSnapshot {
     }
     ask(
         queries,
-        result -> {
-          if (!(result instanceof ReadResult.Found(long readAt, List<Page> pages))) {
-            isTooOld = result == ReadResult.Failed.TOO_OLD;
-            failed.run();
-            return;
-          }
-          version = readAt;
-          takeIn(all, pages);
+        pages -> takeIn(all, pages),
+        () -> {
           if (count == all.size()) {
             loaded.run();
           } else if (loadedBytes > maxBytes) {
@@ -327,10 +346,22 @@ public final class ReadView implements TreeSnapshot {
           } else {
             load(all.subList(count, all.size()), maxQueries, maxBytes, loaded, failed);
           }
-        });
+        },
+        failed);
   }
 
-  private void ask(List<Query> queries, Consumer<ReadResult> done) {
+  private void ask(List<Query> queries, Consumer<List<Page>> take, Runnable then, Runnable failed) {
+    Consumer<ReadResult> done =
+        result -> {
+          if (result instanceof ReadResult.Found(long readAt, List<Page> pages)) {
+            version = readAt;
+            take.accept(pages);
+            then.run();
+          } else {
+            isTooOld = result == ReadResult.Failed.TOO_OLD;
+            failed.run();
+          }
+        };
     if (version == FRESH) {
       store.readFresh(queries, done);
     } else {

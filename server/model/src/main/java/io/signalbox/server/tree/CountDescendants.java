@@ -4,6 +4,7 @@ import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.auth.Caller;
+import io.signalbox.server.schema.DescendantCount;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.nodes.Node;
 import java.util.ArrayList;
@@ -11,17 +12,10 @@ import java.util.List;
 import org.apache.zookeeper.proto.GetAllChildrenNumberResponse;
 
 /**
- * Counts all the nodes below one, at one version, with a round trip for each level. It reads only
- * their names. No count is kept, since every create and delete would have to add to those of all
+ * Counts all the nodes below one, at one version, and reads only their names. No count is kept, since every create and delete would have to add to those of all
  * its ancestors.
  */
 record CountDescendants(Request.CountDescendants request) implements ReadOperation {
-  /** A bigger subtree is refused: it could not be read while its version lasts. */
-  private static final int MAX_NODES = 100_000;
-
-  /** So is a deeper one. */
-  private static final int MAX_LEVELS = 128;
-
   @Override
   public void want(Tree tree) {
     tree.want(path());
@@ -34,26 +28,22 @@ record CountDescendants(Request.CountDescendants request) implements ReadOperati
     if (error != ErrorCode.OK) {
       return Reply.refusal(error);
     }
-    long misses = tree.view().misses();
+    if (top.children().count() > DescendantCount.MAX_NODES) {
+      return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
+    }
+    List<String> tops = new ArrayList<>(List.of(path()));
     long count = 0;
-    List<String> level = List.of(path());
-    for (int depth = 0; !level.isEmpty() && tree.view().misses() == misses; depth++) {
-      if (Math.max(count, top.children().count()) > MAX_NODES || depth > MAX_LEVELS) {
+    // No row lists a node that is built in, so each is a top of its own.
+    for (int i = 0; i < tops.size(); i++) {
+      String path = tops.get(i);
+      tree.builtInChildren(path).forEach(name -> tops.add(Paths.child(path, name)));
+      DescendantCount below = tree.view().countBelow(path);
+      count += below.count() + (i == 0 ? 0 : 1);
+      if (below.isTooLarge()) {
         return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
       }
-      level = childrenOf(level, tree);
-      count += level.size();
     }
     return Reply.of(new GetAllChildrenNumberResponse((int) count));
-  }
-
-  private static List<String> childrenOf(List<String> parents, Tree tree) {
-    List<String> children = new ArrayList<>();
-    for (String parent : parents) {
-      tree.childrenAfter(parent, "", MAX_NODES + 1)
-          .forEach(name -> children.add(Paths.child(parent, name)));
-    }
-    return children;
   }
 
   private String path() {

@@ -221,6 +221,19 @@ public final class Keyspace {
     return key('c', path, MEMBER);
   }
 
+  /** The {@link #children} of the node that a row of a list names, given any key of that list. */
+  public static Key childrenOfChild(Key list, Row child) {
+    int parentEnd = list.groupLength();
+    // Only the root's path ends with a slash.
+    int nameAt = list.bytes()[parentEnd - 1] == '/' ? parentEnd : parentEnd + 1;
+    int nameBytes = child.keyLengthAfterGroup() - ITEM_BYTES;
+    byte[] key = framed('c', nameAt - 1 + nameBytes, MEMBER, 0);
+    System.arraycopy(list.bytes(), 0, key, 0, parentEnd);
+    key[nameAt - 1] = '/';
+    child.copyEndOfKey(nameBytes, key, nameAt);
+    return new Key(key);
+  }
+
   /** The entry of a valid path among its parent's {@link #children}. */
   public static Key child(String path) {
     return childOf(node(path, IDENTITY));
