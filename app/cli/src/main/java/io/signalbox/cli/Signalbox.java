@@ -15,6 +15,7 @@ import io.signalbox.cli.inspect.RebalanceCommand;
 import io.signalbox.cli.inspect.TopCommand;
 import io.signalbox.cli.inspect.UpgradeCommand;
 import io.signalbox.cli.local.LocalCommand;
+import io.signalbox.cli.node.CombinedCommand;
 import io.signalbox.cli.node.CopiesCommand;
 import io.signalbox.cli.node.DevCommand;
 import io.signalbox.cli.node.ForceRejoinCommand;
@@ -70,6 +71,7 @@ public final class Signalbox {
           DevCommand.class,
           StoreCommand.class,
           ServerCommand.class,
+          CombinedCommand.class,
           LocalCommand.class,
           StatusCommand.class,
           RemoveCommand.class,

@@ -141,6 +141,11 @@ public interface Link {
     return false;
   }
 
+  /** Whether the other end is in this process, so that its frames cross no network. */
+  default boolean isInProcess() {
+    return false;
+  }
+
   /** The other end. */
   Address peer();
 

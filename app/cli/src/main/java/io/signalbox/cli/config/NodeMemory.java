@@ -27,6 +27,12 @@ public record NodeMemory(long totalBytes, long availableBytes, int nodes, String
   private static final long MIB = 1 << 20;
   private static final long MIN_HEAP = 64 * MIB;
   private static final long MAX_HEAP = 2048 * MIB;
+  private static final long MIN_SERVER_HEAP = 512 * MIB;
+
+  /** ZGC would need more memory mappings for a larger one than Linux allows by default. */
+  private static final long MAX_SERVER_HEAP = 20 * 1024 * MIB;
+
+  private static final String STORE_HEAP = "signalbox.store-heap";
 
   /**
    * With very much memory a store node's heap is this part of it, up to twice the usual most. Its
@@ -51,8 +57,22 @@ public record NodeMemory(long totalBytes, long availableBytes, int nodes, String
             Math.max(1, Integer.parseInt(environment("SIGNALBOX_NODES_HERE").orElse("1"))),
             environment("SIGNALBOX_JAVA_OPTS").orElse(""));
     List<String> options =
-        arguments[0].equals("store") ? memory.forStore(configured(arguments)) : memory.forServer();
+        switch (arguments[0]) {
+          case "store" -> memory.forStore(configured(arguments));
+          case "combined" -> memory.forCombined(configured(arguments));
+          default -> memory.forServer();
+        };
     System.out.println(String.join(" ", options));
+  }
+
+  /** The part of this process's heap by which its store node sets its bounds. */
+  public static long heapOfStoreNode() {
+    return Long.getLong(STORE_HEAP, Runtime.getRuntime().maxMemory());
+  }
+
+  /** The same for its server. */
+  public static long heapOfServer() {
+    return Runtime.getRuntime().maxMemory() - Long.getLong(STORE_HEAP, 0);
   }
 
   /**
@@ -61,7 +81,7 @@ public record NodeMemory(long totalBytes, long availableBytes, int nodes, String
    * must: otherwise the collector would fill all that it may with garbage.
    */
   List<String> forServer() {
-    long heap = Math.min(MAX_HEAP, availableBytes / 10 / ((nodes + 2) / 2));
+    long heap = serversFirstHeap();
     if (heap / MIB <= MIN_HEAP / MIB || last("-Xm[sx]|RAMPercentage|HeapSize").isPresent()) {
       return List.of();
     }
@@ -84,14 +104,52 @@ public record NodeMemory(long totalBytes, long availableBytes, int nodes, String
     if ((configured.isPresent() && hasMax) || memory < MIN_HEAP) {
       return List.of();
     }
-    long share = MIN_HEAP + memory / 4;
-    long most = Math.clamp(memory / MEMORY_PER_LARGE_HEAP, MAX_HEAP, 2 * MAX_HEAP);
-    long soft = Math.min(most / 2, share);
-    boolean isTouched = !hasMax || given.contains("-Xms");
+    return options(memory, storesLargestHeap(memory), storesUsualHeap(memory));
+  }
+
+  /**
+   * Both roles share the memory that a store node alone would have, and each sets its bounds by its
+   * own part of the heap. With both store.memory and -Xmx, the latter is the heap.
+   */
+  List<String> forCombined(Optional<Long> configured) {
+    long all = largestHeap();
+    long memory = configured.orElse(all - Math.min(MAX_SERVER_HEAP, all / 8 * 3));
+    long ofStore = storesLargestHeap(memory);
+    long ofServer = Math.clamp(all - memory, Math.min(all / 2, MIN_SERVER_HEAP), MAX_SERVER_HEAP);
+    if (configured.isPresent() && given.contains("-Xmx")) {
+      ofStore = Math.min(ofStore, all / 2);
+      ofServer = all - ofStore;
+    }
+    long usual =
+        Math.min(ofStore, storesUsualHeap(memory))
+            + Math.min(ofServer, Math.max(MIN_HEAP, serversFirstHeap()));
+    List<String> options = options(memory, ofStore + ofServer, usual);
+    options.add("-D" + STORE_HEAP + "=" + ofStore);
+    return options;
+  }
+
+  private long serversFirstHeap() {
+    return Math.min(MAX_HEAP, availableBytes / 10 / ((nodes + 2) / 2));
+  }
+
+  private static long storesLargestHeap(long memory) {
+    return Math.min(storesHeapLimit(memory), MIN_HEAP + memory / 4 + BURST);
+  }
+
+  private static long storesUsualHeap(long memory) {
+    return Math.min(storesHeapLimit(memory) / 2, MIN_HEAP + memory / 4);
+  }
+
+  private static long storesHeapLimit(long memory) {
+    return Math.clamp(memory / MEMORY_PER_LARGE_HEAP, MAX_HEAP, 2 * MAX_HEAP);
+  }
+
+  private List<String> options(long memory, long largest, long soft) {
+    boolean isTouched = !given.contains("-Xmx") || given.contains("-Xms");
     List<String> options = new ArrayList<>();
     addUnlessGiven(options, "MaxDirectMemorySize", "-XX:MaxDirectMemorySize=" + memory);
     options.add("-Dsignalbox.memory=" + memory);
-    options.add(size("-Xmx", Math.min(most, share + BURST)));
+    options.add(size("-Xmx", largest));
     options.add(size("-XX:SoftMaxHeapSize=", soft));
     options.add(size("-Xms", isTouched ? soft : MIN_HEAP));
     return options;

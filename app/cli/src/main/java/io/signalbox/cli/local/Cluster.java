@@ -80,7 +80,8 @@ final class Cluster {
             .map(it -> it.configuration().get(Settings.CLUSTER_NAME))
             .orElse("local-" + HexFormat.of().toHexDigits(RandomGenerator.getDefault().nextInt()));
     int coresEach =
-        Runtime.getRuntime().availableProcessors() / (requested.stores() + requested.servers());
+        Runtime.getRuntime().availableProcessors()
+            / ((requested.isCombined() ? 2 : 1) * requested.stores() + requested.servers());
     Cluster cluster = new Cluster(directory, LocalPlan.of(requested, kept));
     try {
       Files.createDirectories(directory.resolve(PLAN_FILE).getParent());
@@ -164,7 +165,7 @@ final class Cluster {
   }
 
   String connectString() {
-    return join(plan.addresses(Kind.SERVER));
+    return join(plan.clientAddresses());
   }
 
   /** Stops the servers first, while they still have a store to finish their work with. */
@@ -230,6 +231,9 @@ final class Cluster {
         throw new CommandFailure(setting.key() + " follows from --dir and --port: leave it out");
       }
     }
+    if (given.usesFoundationDb() && requested.isCombined()) {
+      throw new CommandFailure("--combined needs the built-in store");
+    }
     if (given.usesFoundationDb() && (requested.stores() > 0 || requested.servers() == 0)) {
       throw new CommandFailure("a cluster on FoundationDB needs --stores 0, and a server");
     }
@@ -281,26 +285,32 @@ final class Cluster {
   }
 
   private LocalNode store(LocalPlan.Slot slot) {
-    return node(
-        slot,
-        Settings.STORE_ZONE,
-        "--address=" + plan.address(slot),
-        "--dir=" + directory.resolve(slot.name()),
-        set(MonitoringSettings.STORE_HTTP_PORT, plan.httpAddress(slot)));
+    List<String> options = new ArrayList<>();
+    options.add("--address=" + plan.address(slot));
+    options.add("--dir=" + directory.resolve(slot.name()));
+    if (slot.isCombined()) {
+      options.addAll(serverOptions(slot));
+      return node(slot, "combined", Settings.STORE_ZONE, options);
+    }
+    options.add(set(MonitoringSettings.STORE_HTTP_PORT, plan.httpAddress(slot)));
+    return node(slot, "store", Settings.STORE_ZONE, options);
   }
 
   private LocalNode server(LocalPlan.Slot slot) {
-    return node(
-        slot,
-        Settings.SERVER_ZONE,
-        "--port=" + plan.address(slot).port(),
+    return node(slot, "server", Settings.SERVER_ZONE, serverOptions(slot));
+  }
+
+  private List<String> serverOptions(LocalPlan.Slot slot) {
+    return List.of(
+        "--port=" + plan.clientAddress(slot).port(),
         set(Settings.SERVER_PEER_PORT, plan.peerAddress(slot)),
         set(MonitoringSettings.SERVER_HTTP_PORT, plan.httpAddress(slot)));
   }
 
-  private LocalNode node(LocalPlan.Slot slot, Setting<String> zone, String... options) {
-    List<String> arguments = new ArrayList<>(List.of(slot.kind().toString(), configOption()));
-    arguments.addAll(List.of(options));
+  private LocalNode node(
+      LocalPlan.Slot slot, String command, Setting<String> zone, List<String> options) {
+    List<String> arguments = new ArrayList<>(List.of(command, configOption()));
+    arguments.addAll(options);
     if (!slot.zone().isEmpty()) {
       arguments.add("--set=" + zone.key() + "=" + slot.zone());
     }

@@ -39,9 +39,16 @@ public final class LocalCommand {
       @Option(
               names = "--servers",
               paramLabel = "M",
-              defaultValue = "1",
-              description = "Servers. Default: 1.")
-          int servers,
+              description = "Servers. Default: 1, or none besides those of --combined.")
+          @Nullable Integer givenServers,
+      // It saves the sockets between a server and one store node. It is off because the two then
+      // fail
+      // together and share a collector. It is for clusters of three machines. See
+      // journal/one-process-for-both-roles.md.
+      @Option(
+              names = "--combined",
+              description = "Each store node runs a server too, in the same process.")
+          boolean isCombined,
       @Option(
               names = "--port",
               paramLabel = "P",
@@ -83,10 +90,12 @@ public final class LocalCommand {
         givenStores != null
             ? givenStores
             : configuration.usesFoundationDb() ? 0 : Cluster.storesWithData(in.directory).orElse(1);
+    int servers = givenServers != null ? givenServers : isCombined ? 0 : 1;
     LocalPlan.Requested requested =
         new LocalPlan.Requested(
             stores,
             withoutData,
+            isCombined,
             servers,
             zones,
             port,
@@ -101,7 +110,7 @@ public final class LocalCommand {
     Cluster.publishConnectString(in.directory);
     System.out.print(cluster.renderStatus());
     System.out.println("Clients connect to " + cluster.connectString());
-    if (servers > 0) {
+    if (servers > 0 || isCombined) {
       System.out.println("Each server has the web console on its HTTP port.");
     }
   }

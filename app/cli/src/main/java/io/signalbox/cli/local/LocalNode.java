@@ -58,6 +58,14 @@ final class LocalNode {
     return slot.kind() == LocalPlan.Kind.STORE;
   }
 
+  LocalPlan.Slot slot() {
+    return slot;
+  }
+
+  boolean hasServer() {
+    return slot.hasServer();
+  }
+
   String zone() {
     return slot.zone();
   }

@@ -31,8 +31,9 @@ record LocalPlan(int firstPort, String javaOptions, List<Slot> slots, List<Slot>
   static final String HOST = "127.0.0.1";
 
   private static final int PORTS = 100;
+  private static final int COMBINED_PORTS = 4;
   private static final String TOO_MANY =
-      "a local cluster has 100 ports: two a store node, three a server";
+      "a local cluster has 100 ports: two a store node, three a server, four with --combined";
 
   /** What a node is. */
   enum Kind {
@@ -49,12 +50,21 @@ record LocalPlan(int firstPort, String javaOptions, List<Slot> slots, List<Slot>
    * One node's place.
    *
    * @param zone empty if the cluster has none
-   * @param offsets of its ports from the first: its own, that for HTTP, and a server's peer port
+   * @param offsets of its ports from the first: its own, that for HTTP, and a server's peer port. A
+   *     store node with a server inside has all those, and then the port for clients
    * @param isWithoutData whether it is a store node that keeps only the order log
    */
   record Slot(Kind kind, int number, String zone, List<Integer> offsets, boolean isWithoutData) {
     String name() {
       return kind + "-" + number;
+    }
+
+    boolean isCombined() {
+      return offsets.size() == COMBINED_PORTS;
+    }
+
+    boolean hasServer() {
+      return kind == Kind.SERVER || isCombined();
     }
   }
 
@@ -71,11 +81,19 @@ record LocalPlan(int firstPort, String javaOptions, List<Slot> slots, List<Slot>
    * @param zones zero for none
    */
   record Requested(
-      int stores, int withoutData, int servers, int zones, int firstPort, String javaOptions) {
+      int stores,
+      int withoutData,
+      boolean isCombined,
+      int servers,
+      int zones,
+      int firstPort,
+      String javaOptions) {
     private static final int MAX_ZONES = 26;
 
     Requested {
-      if (stores < 0 || servers < 0 || 2L * stores + 3L * servers > PORTS) {
+      if (stores < 0
+          || servers < 0
+          || (isCombined ? COMBINED_PORTS : 2L) * stores + 3L * servers > PORTS) {
         throw new CommandFailure(TOO_MANY);
       }
       if (withoutData < 0 || (withoutData > 0 && withoutData >= stores)) {
@@ -99,9 +117,14 @@ record LocalPlan(int firstPort, String javaOptions, List<Slot> slots, List<Slot>
    *     some.
    */
   static LocalPlan of(Requested requested, Optional<LocalPlan> earlier) {
-    List<Slot> kept = earlier.map(it -> it.slots(Kind.STORE)).orElse(List.of());
+    List<Slot> kept =
+        earlier.stream()
+            .flatMap(it -> it.slots(Kind.STORE).stream())
+            .map(it -> withPorts(it, it.offsets.subList(0, 2)))
+            .toList();
     Iterator<Integer> free = IntStream.range(0, PORTS).filter(it -> !takes(kept, it)).iterator();
     int newStores = requested.stores - kept.size();
+    List<Integer> combinedPorts = take(free, requested.isCombined ? requested.stores : 0);
     List<Integer> clientPorts = take(free, requested.servers);
     List<Integer> peerPorts = take(free, requested.servers);
     List<Integer> storePorts = take(free, newStores);
@@ -117,6 +140,12 @@ record LocalPlan(int firstPort, String javaOptions, List<Slot> slots, List<Slot>
       List<Integer> offsets = List.of(storePorts.get(i), storeHttpPorts.get(i));
       boolean isWithoutData = i >= newStores - requested.withoutData;
       slots.add(new Slot(Kind.STORE, i + 1, requested.zoneOf(i), offsets, isWithoutData));
+    }
+    for (int i = 0; i < combinedPorts.size(); i++) {
+      List<Integer> offsets = new ArrayList<>(slots.get(i).offsets);
+      offsets.addAll(take(free, 1));
+      offsets.add(combinedPorts.get(i));
+      slots.set(i, withPorts(slots.get(i), offsets));
     }
     for (int i = 0; i < requested.servers; i++) {
       List<Integer> offsets = List.of(clientPorts.get(i), serverHttpPorts.get(i), peerPorts.get(i));
@@ -145,10 +174,15 @@ record LocalPlan(int firstPort, String javaOptions, List<Slot> slots, List<Slot>
     return slots.stream().filter(slot -> slot.kind == kind).toList();
   }
 
-  /** Empty on FoundationDB, whose processes would not keep to the store's share. */
+  /**
+   * Empty on FoundationDB, whose processes would not keep to the store's share, or if one has both
+   * roles.
+   */
   Optional<CoreShare> coreShare(Slot slot) {
     List<Slot> servers = slots(Kind.SERVER);
-    if (slot.kind == Kind.STORE) {
+    if (slots.stream().anyMatch(Slot::isCombined)) {
+      return Optional.empty();
+    } else if (slot.kind == Kind.STORE) {
       return Optional.of(CoreShare.STORE);
     }
     return servers.size() == slots.size()
@@ -162,6 +196,15 @@ record LocalPlan(int firstPort, String javaOptions, List<Slot> slots, List<Slot>
 
   Address address(Slot slot) {
     return at(slot.offsets.get(0));
+  }
+
+  List<Address> clientAddresses() {
+    return slots.stream().filter(Slot::hasServer).map(this::clientAddress).toList();
+  }
+
+  /** For a slot that has a server. */
+  Address clientAddress(Slot slot) {
+    return slot.isCombined() ? at(slot.offsets.getLast()) : address(slot);
   }
 
   Address httpAddress(Slot slot) {
@@ -218,6 +261,10 @@ record LocalPlan(int firstPort, String javaOptions, List<Slot> slots, List<Slot>
 
   private Address at(int offset) {
     return new Address(HOST, firstPort + offset);
+  }
+
+  private static Slot withPorts(Slot slot, List<Integer> offsets) {
+    return new Slot(slot.kind, slot.number, slot.zone, offsets, slot.isWithoutData);
   }
 
   private static boolean takes(List<Slot> some, int offset) {

@@ -46,7 +46,7 @@ final class LocalResizing {
 
   /** Forgets the missing servers on ports that the cluster no longer has. */
   static void forgetFormerServers(Cluster cluster) {
-    List<Address> planned = cluster.plan().addresses(LocalPlan.Kind.SERVER);
+    List<Address> planned = cluster.plan().clientAddresses();
     try {
       ForgetCommand.forget(
           cluster.configuration(),
@@ -75,7 +75,7 @@ final class LocalResizing {
     node.stop();
     Cluster.drop(directory, name);
     node.deleteDisk();
-    if (!node.isStore()) {
+    if (node.hasServer()) {
       forgetFormerServers(Cluster.open(directory));
     }
     Cluster.publishConnectString(directory);

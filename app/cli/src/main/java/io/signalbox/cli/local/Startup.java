@@ -112,9 +112,13 @@ final class Startup {
   }
 
   private boolean serves(LocalNode node) {
-    if (!node.isStore()) {
-      return SessionProbe.succeeds(node.address(), cluster.configuration());
-    }
+    return (!node.isStore() || hasCaughtUp(node))
+        && (!node.hasServer()
+            || SessionProbe.succeeds(
+                cluster.plan().clientAddress(node.slot()), cluster.configuration()));
+  }
+
+  private boolean hasCaughtUp(LocalNode node) {
     StoreStatus status = StoreQuestion.ask(StoreOperator::status, cluster.configuration());
     return status.health() != StoreStatus.Health.UNAVAILABLE
         && status.nodeAt(node.address()).filter(status::hasCaughtUp).isPresent();
@@ -122,7 +126,7 @@ final class Startup {
 
   /** Such a cluster must stay up, or there would be no way to finish the import or restore. */
   private boolean isShutOut(LocalNode node) {
-    if (node.isStore()) {
+    if (!node.hasServer() || (node.isStore() && !hasCaughtUp(node))) {
       return false;
     }
     try (Target target = new Target(cluster.configuration())) {
@@ -141,7 +145,7 @@ final class Startup {
    * would refuse the store. One that outlasts the wait is a client's.
    */
   private void awaitAbandonedProbes() {
-    if (cluster.nodes().stream().allMatch(LocalNode::isStore)) {
+    if (cluster.nodes().stream().noneMatch(LocalNode::hasServer)) {
       return;
     }
     Duration timeout = cluster.configuration().get(ClientSettings.SESSION_MIN_TIMEOUT);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.cli.config.ClientSettings;
 import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.config.NodeMemory;
 import io.signalbox.cli.config.SecuritySettings;
 import io.signalbox.cli.config.Settings;
 import io.signalbox.server.Server;
@@ -44,7 +45,7 @@ final class ReloadableParts {
     return new ClientLimits(
         configuration.get(ClientSettings.SESSION_MAX_WATCHES),
         configuration.get(ClientSettings.SERVER_MAX_HANDSHAKES),
-        MemoryShares.ofHeap(Runtime.getRuntime().maxMemory()));
+        MemoryShares.ofHeap(NodeMemory.heapOfServer()));
   }
 
   AuditLog audit() {

@@ -28,8 +28,7 @@ public final class ServerCommand implements Runnable {
     HangUps hangUps = new HangUps();
     Configuration configuration = load();
     List<Address> store = configuration.get(Settings.STORE_NODES);
-    OwnName.await(configuration.get(Settings.SERVER_HOST));
-    configuration.get(Settings.SERVER_PEER_HOST).ifPresent(OwnName::await);
+    awaitOwnNames(configuration);
     NodeProcess process = new NodeProcess(configuration, supervision);
     Address address = process.startServer(store);
     process.reloadAt(hangUps, this::load);
@@ -41,6 +40,11 @@ public final class ServerCommand implements Runnable {
     process.run(
         "The server is listening on " + address + ", with " + where,
         MonitoringSettings.SERVER_HTTP_PORT);
+  }
+
+  static void awaitOwnNames(Configuration configuration) {
+    OwnName.await(configuration.get(Settings.SERVER_HOST));
+    configuration.get(Settings.SERVER_PEER_HOST).ifPresent(OwnName::await);
   }
 
   private Configuration load() {

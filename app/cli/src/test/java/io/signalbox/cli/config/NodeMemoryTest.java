@@ -32,6 +32,25 @@ class NodeMemoryTest {
             "-XX:MaxDirectMemorySize=%1$s -Dsignalbox.memory=%1$s %2$s", memoryMib << 20, heap);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "20, '', 0, 10240, 2048, 8192",
+    "20, -Xmx4g, 0, 2560, 960, 2496",
+    "20, '', 4, 4096, 1344, 13632",
+    "20, '', 16, 16384, 2048, 2560",
+    "20, -Xmx2g, 8, 8192, 1024, 2048"
+  })
+  void bothRolesShareWhatAStoreNodeAloneWouldHave(
+      long totalGib, String given, long setGib, long storeMib, long storeHeapMib, long heapMib) {
+    var memory = new NodeMemory(totalGib * GIB, totalGib * GIB, 1, given);
+
+    assertThat(memory.forCombined(Optional.of(setGib * GIB).filter(it -> it > 0)))
+        .contains(
+            "-Dsignalbox.memory=" + (storeMib << 20),
+            "-Dsignalbox.store-heap=" + (storeHeapMib << 20),
+            "-Xmx" + heapMib + "m");
+  }
+
   @Test
   void theOperatorsOptionsStand() {
     assertThat(new NodeMemory(GIB, GIB, 1, "-Xmx1g").forStore(Optional.of(4 * GIB))).isEmpty();

@@ -12,8 +12,8 @@ import java.util.List;
 import org.apache.zookeeper.proto.GetAllChildrenNumberResponse;
 
 /**
- * Counts all the nodes below one, at one version, and reads only their names. No count is kept, since every create and delete would have to add to those of all
- * its ancestors.
+ * Counts all the nodes below one, at one version, and reads only their names. No count is kept,
+ * since every create and delete would have to add to those of all its ancestors.
  */
 record CountDescendants(Request.CountDescendants request) implements ReadOperation {
   @Override

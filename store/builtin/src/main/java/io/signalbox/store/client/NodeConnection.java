@@ -87,6 +87,10 @@ final class NodeConnection implements Link.Receiver {
     return closed;
   }
 
+  boolean isInProcess() {
+    return link.isInProcess();
+  }
+
   boolean isBusy() {
     return unsentBytes > BUSY_UNSENT_BYTES;
   }

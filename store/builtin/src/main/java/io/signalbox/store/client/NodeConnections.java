@@ -303,6 +303,7 @@ final class NodeConnections {
                 && it.news.orElseThrow().hasAllData());
     long best = leastDelayNanos(fit);
     prefer(fit, it -> it.delayNanos <= 2 * best + PROMPT_MARGIN_NANOS);
+    prefer(fit, NodeConnection::isInProcess);
     prefer(fit, this::isInOwnZone);
     // Only these take turns, or the one after a dead node would get all of its share.
     return fit.isEmpty()

@@ -28,6 +28,9 @@ final class Options {
   @Option(names = "--tls")
   boolean tls;
 
+  @Option(names = "--combined")
+  boolean isCombined;
+
   @Option(names = "--sasl")
   boolean sasl;
 

@@ -17,7 +17,10 @@ record SignalboxCluster(Path dir, Path launcher, Options options) implements Clu
   public void up() throws IOException {
     Program up =
         local("up", "--port", options.port, "--stores", options.stores)
-            .with(List.of("--servers", options.servers(4)))
+            .with(
+                options.isCombined
+                    ? List.of("--combined")
+                    : List.of("--servers", options.servers(4)))
             .with(options.tls ? List.of("--tls") : List.of());
     options.settings.forEach(setting -> up.with(List.of("--set", setting)));
     if (options.sasl) {
@@ -42,7 +45,7 @@ record SignalboxCluster(Path dir, Path launcher, Options options) implements Clu
 
   List<Address> httpOfServers() {
     return running()
-        .filter(row -> row.getFirst().startsWith("server-"))
+        .filter(row -> options.isCombined || row.getFirst().startsWith("server-"))
         .map(row -> Address.parse(row.get(HTTP_COLUMN)))
         .toList();
   }
