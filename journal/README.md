@@ -679,6 +679,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [What an event writes](what-an-event-writes.md), and why its body is still stored twice
 - [A required login](a-required-login.md), as one more hold at the gate
 - [A manual by task](a-manual-by-task.md), and [the figures that the earlier one held](figures-from-the-earlier-manual.md)
+- [Clients find the servers](clients-find-the-servers.md), by `/zookeeper/config` or behind a balancer
 
 ## The bugs of version 0.5
 

@@ -35,6 +35,7 @@ import io.signalbox.cli.transfer.BackupCommand;
 import io.signalbox.cli.transfer.HistoryCommand;
 import io.signalbox.cli.transfer.ReopenCommand;
 import io.signalbox.cli.transfer.RestoreCommand;
+import io.signalbox.cli.tree.AddressesCommand;
 import io.signalbox.cli.tree.TreeCommand;
 import io.signalbox.foundationdb.FoundationDbException;
 import io.signalbox.netty.NameCache;
@@ -86,6 +87,7 @@ public final class Signalbox {
           TopCommand.class,
           DuCommand.class,
           TreeCommand.class,
+          AddressesCommand.class,
           LimitCommand.class,
           BanCommand.class,
           SessionCommand.class,

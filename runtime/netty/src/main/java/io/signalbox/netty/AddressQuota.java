@@ -44,9 +44,11 @@ final class AddressQuota {
 
   /**
    * Counts the socket until it closes. Gives null if its address or the port has all that it may.
+   *
+   * @param from null for a proxy's, whose client is {@linkplain #admitClient named} later
    */
-  synchronized @Nullable Place admit(Channel socket, InetAddress from) {
-    boolean mayHaveMore = mayHaveMore(from);
+  synchronized @Nullable Place admit(Channel socket, @Nullable InetAddress from) {
+    boolean mayHaveMore = from == null || mayHaveMore(from);
     if (!mayHaveMore || isFull()) {
       refusedNanos = System.nanoTime();
       return mayHaveMore && borrowed < maxBorrowed.getAsInt()
@@ -57,7 +59,18 @@ final class AddressQuota {
     return give(isScarce ? Place.SCARCE : Place.ORDINARY, socket, from);
   }
 
-  private Place give(Place place, Channel socket, InetAddress from) {
+  /** Counts a proxy's socket for its client, unless that has all that it may. Any loop may call. */
+  synchronized boolean admitClient(Channel socket, InetAddress client) {
+    if (!mayHaveMore(client)) {
+      refusedNanos = System.nanoTime();
+      return false;
+    }
+    count(null, client, 1);
+    socket.closeFuture().addListener(_ -> loop.execute(() -> count(null, client, -1)));
+    return true;
+  }
+
+  private Place give(Place place, Channel socket, @Nullable InetAddress from) {
     count(place, from, 1);
     socket.closeFuture().addListener(_ -> loop.execute(() -> count(place, from, -1)));
     return place;
@@ -106,13 +119,15 @@ final class AddressQuota {
     return false;
   }
 
-  private synchronized void count(Place place, InetAddress from, int change) {
+  private synchronized void count(@Nullable Place place, @Nullable InetAddress from, int change) {
     if (place == Place.BORROWED) {
       borrowed += change;
-    } else {
+    } else if (place != null) {
       openInAll += change;
     }
-    open.merge(from, change, Integer::sum);
-    open.remove(from, 0);
+    if (from != null) {
+      open.merge(from, change, Integer::sum);
+      open.remove(from, 0);
+    }
   }
 }

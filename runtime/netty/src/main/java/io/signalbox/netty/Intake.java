@@ -16,6 +16,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * A socket that has been accepted, until its loop takes it in. Behind a flood from its own host
@@ -25,7 +26,10 @@ import java.util.function.Predicate;
 @SuppressWarnings("restricted") // The call writes only to the buffer that it is given.
 final class Intake {
   private static final Duration FIRST_LOOK = Duration.ofMillis(50);
-  private static final long LOOK_BYTES = 32;
+  private static final int LOOK_BYTES = 32;
+
+  /** With room for a proxy's header. */
+  private static final long PEEK_BYTES = 512;
 
   /** Linux's MSG_PEEK and MSG_DONTWAIT. */
   private static final int PEEK = 0x42;
@@ -50,14 +54,18 @@ final class Intake {
   }
 
   /** Call it on the loop that accepts. A silent socket is looked at ever more seldom. */
-  void hurryIf(Predicate<ByteBuffer> isUrgent, SocketChannel socket, Loop accepting) {
+  void hurryIf(
+      Predicate<ByteBuffer> isUrgent, SocketChannel socket, boolean isProxied, Loop accepting) {
     if (socket instanceof EpollSocketChannel linux) {
-      lookAfter(FIRST_LOOK, isUrgent, linux.fd().intValue(), accepting);
+      int descriptor = linux.fd().intValue();
+      Supplier<ByteBuffer> look =
+          isProxied ? () -> ProxyHeader.skip(peek(descriptor)) : () -> peek(descriptor);
+      lookAfter(FIRST_LOOK, isUrgent, look, accepting);
     }
   }
 
   private void lookAfter(
-      Duration wait, Predicate<ByteBuffer> isUrgent, int descriptor, Loop accepting) {
+      Duration wait, Predicate<ByteBuffer> isUrgent, Supplier<ByteBuffer> look, Loop accepting) {
     accepting.schedule(
         wait,
         () -> {
@@ -65,11 +73,11 @@ final class Intake {
             return;
           }
           // Should it be taken in and closed just now, a look at another socket does no harm.
-          byte[] first = peek(descriptor);
-          if (isUrgent.test(ByteBuffer.wrap(first))) {
+          ByteBuffer first = look.get();
+          if (isUrgent.test(first)) {
             loop.executeForNewSocket("urgent " + line, this::takeTurn);
-          } else if (first.length < LOOK_BYTES) {
-            lookAfter(wait.multipliedBy(2), isUrgent, descriptor, accepting);
+          } else if (first.limit() < LOOK_BYTES) {
+            lookAfter(wait.multipliedBy(2), isUrgent, look, accepting);
           }
         });
   }
@@ -81,11 +89,11 @@ final class Intake {
     }
   }
 
-  private static byte[] peek(int descriptor) {
+  private static ByteBuffer peek(int descriptor) {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment buffer = arena.allocate(LOOK_BYTES);
-      long bytes = (long) RECV.invokeExact(descriptor, buffer, LOOK_BYTES, PEEK);
-      return buffer.asSlice(0, Math.max(0, bytes)).toArray(JAVA_BYTE);
+      MemorySegment buffer = arena.allocate(PEEK_BYTES);
+      long bytes = (long) RECV.invokeExact(descriptor, buffer, PEEK_BYTES, PEEK);
+      return ByteBuffer.wrap(buffer.asSlice(0, Math.max(0, bytes)).toArray(JAVA_BYTE));
     } catch (Throwable failure) {
       throw new IllegalStateException("cannot call recv", failure);
     }

@@ -51,7 +51,7 @@ final class NettyLink extends LinkOutput {
 
   private static final int NONE_LENT = -1;
 
-  private final Address peer;
+  private Address peer;
   private final FrameReader reader;
   private final Arrivals arrivals = new Arrivals();
   private final ArrayDeque<ByteBuffer> held = new ArrayDeque<>(0);
@@ -99,6 +99,11 @@ final class NettyLink extends LinkOutput {
 
   void setDialects(Dialect.@Nullable Chooser chooser) {
     dialects = chooser;
+  }
+
+  /** For a link from a proxy, before its first frame. */
+  void setPeer(Address client) {
+    peer = client;
   }
 
   void setPlace(Place given) {

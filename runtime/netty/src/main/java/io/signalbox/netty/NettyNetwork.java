@@ -57,10 +57,16 @@ public final class NettyNetwork implements Network {
       LongSupplier links,
       IntSupplier strangers,
       @Nullable Predicate<ByteBuffer> isUrgent,
-      Dialect.@Nullable Chooser dialects) {
+      Dialect.@Nullable Chooser dialects,
+      Predicate<String> isProxy) {
     static final Bounds NONE =
         new Bounds(
-            () -> Integer.MAX_VALUE, () -> Long.MAX_VALUE, () -> Integer.MAX_VALUE, null, null);
+            () -> Integer.MAX_VALUE,
+            () -> Long.MAX_VALUE,
+            () -> Integer.MAX_VALUE,
+            null,
+            null,
+            _ -> false);
   }
 
   NettyNetwork(Transport transport, NettyLoop acceptLoop) {
@@ -104,7 +110,13 @@ public final class NettyNetwork implements Network {
 
   NettyNetwork limitedTo(IntSupplier linksPerAddress, LongSupplier links) {
     return with(
-        new Bounds(linksPerAddress, links, bounds.strangers, bounds.isUrgent, bounds.dialects));
+        new Bounds(
+            linksPerAddress,
+            links,
+            bounds.strangers,
+            bounds.isUrgent,
+            bounds.dialects,
+            bounds.isProxy));
   }
 
   /** This network, with ports that keep only so many links that have yet to send a frame. */
@@ -115,7 +127,12 @@ public final class NettyNetwork implements Network {
   NettyNetwork limitingStrangers(IntSupplier strangers) {
     return with(
         new Bounds(
-            bounds.linksPerAddress, bounds.links, strangers, bounds.isUrgent, bounds.dialects));
+            bounds.linksPerAddress,
+            bounds.links,
+            strangers,
+            bounds.isUrgent,
+            bounds.dialects,
+            bounds.isProxy));
   }
 
   /**
@@ -125,14 +142,39 @@ public final class NettyNetwork implements Network {
   public NettyNetwork favouring(Predicate<ByteBuffer> isUrgent) {
     return with(
         new Bounds(
-            bounds.linksPerAddress, bounds.links, bounds.strangers, isUrgent, bounds.dialects));
+            bounds.linksPerAddress,
+            bounds.links,
+            bounds.strangers,
+            isUrgent,
+            bounds.dialects,
+            bounds.isProxy));
   }
 
   /** This network, with ports whose peers may ask for a dialect in their first frame. */
   public NettyNetwork speaking(Dialect.Chooser dialects) {
     return with(
         new Bounds(
-            bounds.linksPerAddress, bounds.links, bounds.strangers, bounds.isUrgent, dialects));
+            bounds.linksPerAddress,
+            bounds.links,
+            bounds.strangers,
+            bounds.isUrgent,
+            dialects,
+            bounds.isProxy));
+  }
+
+  /**
+   * This network, with ports at which each socket from such a host begins with a {@link
+   * ProxyHeader}.
+   */
+  public NettyNetwork behind(Predicate<String> isProxy) {
+    return with(
+        new Bounds(
+            bounds.linksPerAddress,
+            bounds.links,
+            bounds.strangers,
+            bounds.isUrgent,
+            bounds.dialects,
+            isProxy));
   }
 
   private NettyNetwork with(Bounds chosen) {
@@ -254,12 +296,14 @@ public final class NettyNetwork implements Network {
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       SocketChannel socket = (SocketChannel) accepted;
       InetSocketAddress remote = socket.remoteAddress();
+      boolean isProxied = remote != null && bounds.isProxy.test(addressOf(remote).host());
       if (remote == null
-          || !(quota.admit(socket, remote.getAddress()) instanceof Link.Place place)) {
+          || !(quota.admit(socket, isProxied ? null : remote.getAddress())
+              instanceof Link.Place place)) {
         socket.unsafe().closeForcibly();
         return;
       }
-      Address peer = new Address(remote.getAddress().getHostAddress(), remote.getPort());
+      Address peer = addressOf(remote);
       Acceptor acceptor = acceptors.get(next);
       next = (next + 1) % acceptors.size();
       NettyLoop loop = (NettyLoop) acceptor.loop();
@@ -286,11 +330,25 @@ public final class NettyNetwork implements Network {
                 if (tls != null) {
                   tls.secureIncoming(socket, peer);
                 }
+                if (isProxied) {
+                  ProxyHeader.expect(socket, remote, it -> name(it, link, socket), link::abort);
+                }
                 link.adopt(socket);
               });
       if (bounds.isUrgent != null) {
-        intake.hurryIf(bounds.isUrgent, socket, acceptLoop);
+        intake.hurryIf(bounds.isUrgent, socket, isProxied, acceptLoop);
       }
+    }
+
+    private void name(InetSocketAddress client, NettyLink link, SocketChannel socket) {
+      link.setPeer(addressOf(client));
+      if (!quota.admitClient(socket, client.getAddress())) {
+        link.abort();
+      }
+    }
+
+    private static Address addressOf(InetSocketAddress remote) {
+      return new Address(remote.getAddress().getHostAddress(), remote.getPort());
     }
 
     @Override

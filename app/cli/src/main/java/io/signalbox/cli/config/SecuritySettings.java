@@ -156,6 +156,19 @@ public final class SecuritySettings {
           "Whether a client that uses TLS must show a certificate of its own.");
 
   /**
+   * Lets ACLs, limits and bans see the clients behind a balancer. It is off because whoever it
+   * names may claim any address. Set it if your balancer sends that header. It costs a request
+   * nothing. See journal/clients-find-the-servers.md.
+   */
+  public static final Setting<List<String>> SERVER_PROXY_PROTOCOL_FROM =
+      Setting.reloadable(
+          "server.proxy-protocol-from",
+          Values.listOf(Values::subnet),
+          "",
+          "The addresses or subnets of balancers, with commas between. Each connection from there"
+              + " must begin with the PROXY protocol's header, whose client then counts as its address.");
+
+  /**
    * Hides the console's password, which goes with each request. It is off because it needs
    * certificates, and the port is on loopback by default. Turn it on if people log in from other
    * machines. Nothing was measured. See journal/console.md.

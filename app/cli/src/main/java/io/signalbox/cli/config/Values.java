@@ -1,6 +1,7 @@
 package io.signalbox.cli.config;
 
 import io.signalbox.runtime.Address;
+import io.signalbox.server.auth.Subnet;
 import io.signalbox.store.layout.Layout;
 import java.time.Duration;
 import java.util.Arrays;
@@ -43,6 +44,11 @@ final class Values {
     expect(
         text.matches("[^:\\[]*:[A-Za-z0-9+/]{27}="),
         "USER:BASE64, where BASE64 is the SHA-1 of USER:PASSWORD");
+    return text;
+  }
+
+  static String subnet(String text) {
+    expect(Subnet.parse(text).isPresent(), "addresses or subnets, such as 10.0.0.7 or 10.1.0.0/24");
     return text;
   }
 

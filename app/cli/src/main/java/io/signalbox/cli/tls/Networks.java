@@ -16,6 +16,7 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
+import io.signalbox.server.auth.Subnet;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -58,6 +59,10 @@ public final class Networks {
             .limitedTo(
                 () -> current.get().get(ClientSettings.SERVER_MAX_CONNECTIONS_PER_ADDRESS),
                 nodesHere)
+            .behind(
+                from ->
+                    current.get().get(SecuritySettings.SERVER_PROXY_PROTOCOL_FROM).stream()
+                        .anyMatch(subnet -> Subnet.has(subnet, from)))
             .favouring(Handshake::beginsResumption)
             .speaking(KeeperDialect::choose);
     Function<TlsFiles, Tls> secure =

@@ -112,7 +112,8 @@ final class LiveTree implements AutoCloseable {
   static void requireWritable(String path) {
     if (Subtrees.isSystem(path)) {
       throw new CommandFailure(
-          "/zookeeper is the cluster's own, and is not changed here. Set quotas with a client");
+          "/zookeeper is the cluster's own, and is not changed here. Set quotas with a client, and"
+              + " addresses with 'signalbox addresses'");
     }
   }
 

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Clients in other languages, as {@code bin/install-test-clients} leaves them. */
 public final class Programs {
@@ -21,6 +23,18 @@ public final class Programs {
   /** Skips the test unless the package's file is there. */
   public static void need(String packageName, String file) {
     assumeTrue(Files.exists(Path.of(file)), "needs the package " + packageName);
+  }
+
+  /** Skips the test unless the program is on the PATH, or where it has been installed for tests. */
+  public static Path find(String name) {
+    String folders = System.getenv("PATH") + ":/usr/sbin:target/conda/bin";
+    Optional<Path> found =
+        Stream.of(folders.split(":"))
+            .map(it -> Path.of(it, name))
+            .filter(Files::isExecutable)
+            .findFirst();
+    assumeTrue(found.isPresent(), "needs the program " + name);
+    return found.get().toAbsolutePath();
   }
 
   public static void needKazoo() {

@@ -2,6 +2,7 @@ package io.signalbox.data.item;
 
 import io.signalbox.server.schema.keys.ItemId;
 import io.signalbox.server.schema.nodes.Lifespan;
+import io.signalbox.server.schema.nodes.Nodes;
 import java.util.List;
 import org.apache.zookeeper.data.ACL;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,29 @@ public sealed interface Item {
     /** One of the nodes that an empty store has, as it has it. */
     public static Node builtIn(String path) {
       return Items.builtIn(path);
+    }
+
+    /** As a copy of the tree has it: see {@link Nodes#CONFIG}. */
+    Node withoutAddresses() {
+      if (!path.equals(Nodes.CONFIG)) {
+        return this;
+      }
+      Node blank = builtIn(path);
+      return new Node(
+          path,
+          blank.data,
+          acl,
+          owner,
+          lifespan,
+          czxid,
+          blank.mzxid,
+          pzxid,
+          ctime,
+          blank.mtime,
+          blank.version,
+          aversion,
+          childrenCreated,
+          children);
     }
 
     Node withChildrenCreated(long count) {

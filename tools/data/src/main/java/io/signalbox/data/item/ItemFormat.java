@@ -59,7 +59,7 @@ public final class ItemFormat {
   /** Throws {@link BufferUnderflowException} if the bytes are not an item's. */
   public static Item decode(ByteBuffer in) {
     return switch (in.get()) {
-      case NODE -> decodeNode(in);
+      case NODE -> decodeNode(in).withoutAddresses();
       case RULES -> new Item.Rules(required(bytes(in)));
       case SESSION -> decodeSession(in);
       case LIMITED_SESSION -> decodeSession(in).limitedTo(in.getLong(), false);

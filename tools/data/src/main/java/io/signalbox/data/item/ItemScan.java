@@ -192,7 +192,7 @@ public final class ItemScan {
       return;
     }
     byte[] data = node.content().isAtHand() ? node.content().data() : bigData;
-    found.accept(new ItemId.Path(path), Optional.of(Items.of(path, node, data)));
+    found.accept(new ItemId.Path(path), Optional.of(Items.of(path, node, data).withoutAddresses()));
     long children = node.children().count();
     if (withDescendants && children > 0) {
       addChildren(path, "", children);

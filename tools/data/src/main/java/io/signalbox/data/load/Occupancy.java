@@ -49,7 +49,7 @@ public record Occupancy(
       Node node = view.get(tables.nodes().node(path));
       hasNodes |=
           node.children().count() > node.children().builtIn()
-              || node.content().mzxid() != 0
+              || (node.content().mzxid() != 0 && !path.equals(Nodes.CONFIG))
               || node.identity().aversion() != Nodes.blank(path).identity().aversion();
     }
     int sessions = 0;

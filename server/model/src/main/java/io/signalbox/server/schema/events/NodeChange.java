@@ -2,6 +2,7 @@ package io.signalbox.server.schema.events;
 
 import io.signalbox.server.schema.nodes.Lifespan;
 import io.signalbox.server.schema.nodes.Node;
+import io.signalbox.server.schema.nodes.Nodes;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +104,7 @@ public record NodeChange(
                   : Node.Children.NEVER_ANY.skipping(it.childrenCreated, zxid),
               null);
       case Deleted _ -> Node.NONE;
+      case DataSet _ when path.equals(Nodes.CONFIG) -> node;
       case DataSet it -> {
         int version = Node.nextVersion(node.content().version()) + it.skippedVersions;
         yield node.with(Node.Content.of(zxid, nodeMillis, version, it.data.bytes));

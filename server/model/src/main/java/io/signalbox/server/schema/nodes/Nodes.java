@@ -54,7 +54,12 @@ public final class Nodes {
   /** How much of each row after a node's first is needed by whoever does not want its data. */
   public static final int BYTES_WITHOUT_DATA = Limits.MAX_VERSIONSTAMP_BYTES + CONTENT_BYTES;
 
-  private static final String CONFIG = "/zookeeper/config";
+  /**
+   * Its data are the addresses of this cluster's servers. No copy of the tree has them, or it would
+   * send its clients to the original.
+   */
+  public static final String CONFIG = "/zookeeper/config";
+
   private static final int READ_PERMISSION = 1;
 
   /** The nodes that an empty store already has, and their children. Nobody can delete them. */
