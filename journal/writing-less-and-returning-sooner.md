@@ -93,3 +93,17 @@ We first let the second peer run ahead freely. By reading, it could then fill th
 `DiskFaultsTest` flips a bit in the fullest segment, and expects the node to notice at its start. With the index it passed one whole run of the tests and failed the next: the node served without noticing. We take it that the bit lay in a finished segment that time.
 Such damage would show only when the section was read, which is when a peer needs it. Until then nobody would know that a copy was gone. The index had shown no gain in a restart's time, so it was reverted, and is kept as [a patch](an-index-at-each-segments-end.patch).
 To come back it needs a check of the older segments in the background, after the start.
+
+## A later profile of a start
+
+[A script](timing-a-restart.py) started three killed nodes with 3 million znodes, 1.1 GB of checkpoints and 1.1 GB of log each. The machine's load was 70, so only the CPU means anything: 32 s for one node, in one run.
+
+| Thread | Seconds of CPU | On what |
+|---|---|---|
+| The shards | 9.8 | Four tenths load the checkpoints, and the rest replays |
+| The compilers | 6.5 or more | |
+| Touching new pages | 3.1 | |
+| Reading and parsing the log | about 3 | |
+| The main thread, before the node listens | 2.2 | Loading classes and native calls. A tenth of it listed all settings anew for each line of the file, and that list is now made once. |
+
+No part is large enough to take a start from 14 s to 5. That needs pages that outlive the process, or checkpoints that are images of them.

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A value for every {@link Setting}. It is immutable, and valid if it exists. */
 public final class Configuration {
+  private static final List<Setting<?>> ALL = findDeclared();
+
   /** The name of the file in a local cluster's directory. */
   public static final String LOCAL_FILE = "signalbox.properties";
 
@@ -166,8 +168,13 @@ public final class Configuration {
     return given.getOrDefault(setting.key(), setting.defaultText()).strip();
   }
 
-  /** Every setting, by key. To add one, declare it in one of these classes. */
+  /** Every setting, by key. */
   static List<Setting<?>> all() {
+    return ALL;
+  }
+
+  /** To add a setting, declare it in one of these classes. */
+  private static List<Setting<?>> findDeclared() {
     return Stream.of(
             Settings.class,
             ClientSettings.class,
