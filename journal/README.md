@@ -618,6 +618,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [Versions of lost history were given out again](bug-lost-versions-came-again.md)
 - [Node.js waited a timeout for its first reply](bug-node-waited-for-its-first-reply.md)
 - [Go got a spent watch's event again if its first connection had had no reply](bug-go-went-unmarked.md)
+- [Two kinds of expiry had no slack](slack-for-two-expiries.md)
 - [A Node.js lock holder was cut off in the middle of a frame](bug-node-was-cut-off-in-mid-frame.md)
 - [One multi exhausted a server's heap, and any exception stopped it](bug-one-multi-exhausted-the-heap.md)
 - [A server was ready beside a dead shard](bug-ready-beside-a-dead-shard.md)

@@ -435,18 +435,28 @@ class ExpiryClockTest {
   @Test
   void evenIfItTurnsSlowJustAsTheyFallDue() {
     for (int millis = 10_500; millis <= 11_900; millis += 200) {
-      Rig rig = new Rig(millis, 3);
-      List<Client> owners = IntStream.range(0, 16).mapToObj(_ -> rig.connect(1)).toList();
-      owners.forEach(
-          it -> it.must(Client.times(600, i -> create("/lock" + it.session + "-" + i, EPHEMERAL))));
-      owners.forEach(Client::cut);
-      rig.runFor(ofMillis(millis));
-
-      rig.server(0).handles().forEach(handle -> handle.setExtraDelay(ofMillis(400)));
-      rig.runFor(ofMillis(15_000 - millis));
-
-      assertThat(rig.keys(key -> key.startsWith("n/lock")).size()).isZero();
+      assertThat(locksLeft(new Rig(millis, 3), millis, 15_000)).isZero();
     }
+  }
+
+  /** With these seeds the slow server is busy with a slice, and used to keep it. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 100, 188})
+  void andWithTimeToSpare(int seed) {
+    assertThat(locksLeft(new Rig(seed, 3), 11_300, 13_500)).isZero();
+  }
+
+  /** Both times are since the owners died. */
+  private static int locksLeft(Rig rig, int slowFromMillis, int endMillis) {
+    List<Client> owners = IntStream.range(0, 16).mapToObj(_ -> rig.connect(1)).toList();
+    owners.forEach(
+        it -> it.must(Client.times(600, i -> create("/lock" + it.session + "-" + i, EPHEMERAL))));
+    owners.forEach(Client::cut);
+    rig.runFor(ofMillis(slowFromMillis));
+
+    rig.server(0).handles().forEach(handle -> handle.setExtraDelay(ofMillis(400)));
+    rig.runFor(ofMillis(endMillis - slowFromMillis));
+    return rig.keys(key -> key.startsWith("n/lock")).size();
   }
 
   @Test

@@ -46,7 +46,7 @@ public final class Ticker {
    * Some ticks that were confirmed together, as the newest of them saw the store.
    *
    * @param sentNanos is no later than the version
-   * @param firstSentNanos when the first of their successful attempts was sent
+   * @param firstSentNanos when the first successful attempt was sent, of theirs or of a later tick
    * @param metFailure whether any of them had to be tried again
    * @param mostlyWorks whether enough recent attempts have succeeded for hedging to make up for the
    *     rest
@@ -122,9 +122,11 @@ public final class Ticker {
     int count = 0;
     boolean metFailure = false;
     long firstSentNanos = context.loop().nowNanos();
+    for (Tick tick : underWay) {
+      firstSentNanos += tick.seen == null ? 0 : Math.min(0, tick.seen.sentNanos - firstSentNanos);
+    }
     while (!underWay.isEmpty() && underWay.getFirst().seen instanceof Seen seen) {
       count++;
-      firstSentNanos += Math.min(0, seen.sentNanos - firstSentNanos);
       metFailure |= underWay.remove().metFailure;
       newest = newest == null || seen.version >= newest.version ? seen : newest;
     }

@@ -112,7 +112,9 @@ final class SessionExpirer {
   }
 
   /**
-   * One whose reads are only slow does likewise, but finishes what it has begun, since all may be.
+   * One whose reads are only slow does likewise. It renews the claim on a slice that it is busy with
+   * after a quick expirer would have taken it, but before another slow one would, since all may be.
+   * A crowd keeps its slices, since it may be what makes the reads slow.
    */
   void setSlow(boolean isSlow) {
     this.isSlow = isSlow;
@@ -154,6 +156,10 @@ final class SessionExpirer {
           isGivingWay || isSlow
               ? CLAIM.plus(WAY_GIVEN).toNanos() + headStartNanos
               : CLAIM.toNanos() + (shares.isOwn(slice.number) ? -headStartNanos : headStartNanos);
+      long renewalNanos =
+          isSlow && !queue.hasCrowd()
+              ? freeNanos - WAY_GIVEN.toNanos() / 2
+              : CLAIM.toNanos() / 2 - headStartNanos;
       if (isGivingWay) {
         if (ageNanos >= freeNanos) {
           free.add(slice);
@@ -162,7 +168,7 @@ final class SessionExpirer {
         slice.inherit(version);
       } else if (claim == slice.ownClaim
           && queue.isBusyWith(slice.number)
-          && ageNanos >= CLAIM.toNanos() / 2 - headStartNanos) {
+          && ageNanos >= renewalNanos) {
         slice.claim(version);
       } else if (ageNanos >= freeNanos) {
         free.add(slice);

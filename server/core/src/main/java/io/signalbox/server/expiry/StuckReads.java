@@ -34,6 +34,7 @@ public final class StuckReads extends ForwardingStore {
 
   private long reads;
   private long usualNanos;
+  private long lastNanos;
   private boolean hasFailed;
   private long failedNanos;
 
@@ -46,11 +47,12 @@ public final class StuckReads extends ForwardingStore {
   public void read(long version, List<Query> queries, Consumer<ReadResult> done) {
     // A fresh read is not timed, since it may wait for a disk.
     long fromNanos = loop.nowNanos();
-    store.read(
-        version,
-        queries,
-        noted(done)
-            .andThen(_ -> usualNanos += (loop.nowNanos() - fromNanos - usualNanos) / SMOOTHING));
+    Consumer<ReadResult> timed =
+        _ -> {
+          lastNanos = loop.nowNanos() - fromNanos;
+          usualNanos += (lastNanos - usualNanos) / SMOOTHING;
+        };
+    store.read(version, queries, timed.andThen(noted(done)));
   }
 
   @Override
@@ -58,9 +60,9 @@ public final class StuckReads extends ForwardingStore {
     store.readFresh(queries, noted(done));
   }
 
-  /** Whether they end, but too slowly for a large cleanup. */
+  /** Whether they end, but too slowly for a large cleanup. The first slow tick shows that. */
   boolean areSlow() {
-    return usualNanos > SLOW.toNanos();
+    return Math.max(usualNanos, lastNanos) > SLOW.toNanos();
   }
 
   /** Takes each confirmed tick, and tells whether other reads have fared worse. */
