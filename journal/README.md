@@ -685,7 +685,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 ## The bugs of version 0.5
 
 - [Ephemerals outgrew a full store, and a replaced node could not catch up](bug-ephemerals-outgrew-a-full-store.md)
-- [A crowd of sessions outgrows a full store](bug-a-crowd-of-sessions-outgrows-a-full-store.md), which is open
+- [A crowd of sessions outgrows a full store](bug-a-crowd-of-sessions-outgrows-a-full-store.md)
 - [The console named the wrong holder, and called a slow cluster healthy](bug-the-console-named-the-wrong-holder.md)
 - [A move copies the watch rows, and no load expires a live client](a-move-copies-the-watch-rows.md)
 - [Every cold start may be a rollback](every-cold-start-may-be-a-rollback.md), and a new session that expired at once

@@ -2,8 +2,6 @@
 
 2027-01-10 · current
 
-**It is open.** `CrowdedFullStoreTest` is expected to fail.
-
 **The question.** [The bound on ephemerals](bug-ephemerals-outgrew-a-full-store.md) spares each session's first two, and no session is refused. Can those alone exhaust a store node?
 
 **They can.** A model filled three store nodes with `store.memory=128m`, whose mark is 70 MB, and then opened sessions that stayed. Each column is one run on real processes, on a crowded machine.
@@ -32,6 +30,26 @@ The servers' own limit on connections is no bound, since a session outlasts its 
 | Take them at a fixed rate. | That only takes longer, and the operator waits in the same queue. |
 | Drop the two assured ephemerals. | That helps sixfold, but a new session could take no lock, however much room is left. |
 | Scale the bound by the sampled size of the tree. | A store can be full of events, with a small tree. Nor does anything count the sessions that have no connection. |
-| **A third mark, a little below what a repair may copy, past which the store refuses new sessions and assured ephemerals.** | Only the store knows its room, so this is the fix. It was not built. |
+| **A third mark, a little below what a repair may copy, past which the store refuses new sessions and assured ephemerals.** | Only the store knows its room, so this is the fix. |
 
-The third mark needs a flag in `Transaction`, a level in what store nodes tell their leader, the same on FoundationDB, and so a new format. It also needs a way in for the operator, such as sessions from the server's own host.
+## The third mark
+
+At 1.3 times its mark the store refuses a transaction that is a *last resort*: one that opens a session, or makes an ephemeral. On FoundationDB that is at a fifth of the reserve. A client is hung up on, and tries again. Sessions can still be resumed, and locks released.
+
+We had expected three more things, and needed none. The leader already knows each node's bytes. The flag is a spare bit that nodes of 0.5 pass over, so there is no new format. And the operator needs no session, since `signalbox tree rm` works on the store.
+
+## Deletes of watched nodes
+
+These [could add half to a store](testing-the-servers-of-0.6.md#deletes-of-watched-nodes-can-overfill-a-store) with paths of 8 kB. The subscribers keep the group's name, so the delete frees no copy of the path, and its event adds one.
+
+| Option | Verdict |
+|---|---|
+| Count exactly at the second mark. | Any stranger's watch would keep such a node there, and [every delete is to be taken](bug-an-overfull-store-kept-locks.md) for as long as that is safe. |
+| Let the delete drop the subscribers. | Their servers would go on trusting the subscriptions, and lose events. |
+| List the subscribers of long paths apart, as 0.5 did. | The room would be paid in advance, which is the cleanest. But every reader and the migration would need a layout for each path. Not built. |
+| **Count the path as kept, and make the delete a last resort if it then leaves more than it frees.** | Chosen. Past the third mark it fails until the watchers have gone, or events have been trimmed. |
+
+No lock waits for that, since an ephemeral frees a second copy of its path. We left the 200 bytes at which a node is rated, though it takes some 80 less by now. They pay for the event's own header and its two ACLs, and without them a small node under an ACL of a few entries could not be deleted.
+So deletes of short paths can still add up to about 200 bytes each for some minutes, by our arithmetic.
+
+**The tests.** `CrowdedFullStoreTest`, `FullStoreTest.aLastResortStopsAtAThirdMark`, and `OverfullStoreTest` from `soDoThoseThatHaveAWatcherEachPastTheThirdMark` on. That class counts groups as the store does again.

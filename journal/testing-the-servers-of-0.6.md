@@ -35,7 +35,7 @@ A tail that holds one back now asks every 50 ms. Twenty starts took 18 to 63 ms.
 
 ### Deletes of watched nodes can overfill a store
 
-This is open. A store that is far past full takes a delete whose events need at most a quarter more than it frees. That counts the name of the node's group as freed, but [its subscribers now keep it](subscribers-beside-their-node.md). With paths of 8 kB and a watcher on each node, deleting them all adds 48% to the heap. With a short path it is some 100 bytes a node.
+[A third mark](bug-a-crowd-of-sessions-outgrows-a-full-store.md#the-third-mark) has since bounded this. A store that is far past full takes a delete whose events need at most a quarter more than it frees. That counts the name of the node's group as freed, but [its subscribers now keep it](subscribers-beside-their-node.md). With paths of 8 kB and a watcher on each node, deleting them all adds 48% to the heap. With a short path it is some 100 bytes a node.
 
 To count exactly would take one line. But such a store would then put off the deletes of watched nodes, and those are the locks that others wait for. `OverfullStoreTest.soDoThoseThatHaveAWatcherEach` is expected to fail.
 

@@ -71,6 +71,26 @@ class FullStoreTest {
   }
 
   @Test
+  void aLastResortStopsAtAThirdMark() {
+    Story story = new Story(3, StoreTuning.DEFAULT.withHighWaterMarks(MARK_BYTES, 0));
+    story.write(10);
+    int taken = fill(story, () -> story.letPass(1));
+    while (story.commit(set(taken).asDeferrable()) != Outcome.Aborted.FULL) {
+      taken++;
+      story.letPass(200);
+    }
+    int overfull = taken;
+
+    while (story.commit(set(taken).asLastResort()) != Outcome.Aborted.FULL) {
+      assertThat(++taken).isLessThan(overfull * 5 / 4);
+      story.letPass(200);
+    }
+
+    assertThat(taken).isGreaterThan(overfull);
+    assertThat(story.commit(set(0).asEssential())).isInstanceOf(Outcome.Committed.class);
+  }
+
+  @Test
   void disksRefuseGrowthOnceTooFewHaveRoom() {
     Story story = new Story(3, StoreTuning.DEFAULT.withHighWaterMarks(Long.MAX_VALUE, MARK_BYTES));
     story.cluster.disks[0].setCapacityBytes(MARK_BYTES);

@@ -35,7 +35,7 @@ public sealed interface Outcome {
     /**
      * The store holds as much as it safely can. Never the outcome of an {@linkplain
      * Transaction#essential essential} transaction, unless it is {@linkplain Transaction#deferrable
-     * deferrable}.
+     * deferrable} or a {@linkplain Transaction#lastResort last resort}.
      */
     FULL,
     /**

@@ -16,6 +16,8 @@ import java.util.List;
  *     same. This is for what frees space, and for the little that keeps the service alive.
  * @param deferrable whether it is essential, but leaves more in the store for a while than it
  *     frees. A store may then refuse it after all, once it is well past being full.
+ * @param lastResort whether it is essential, but may add to the store for good, as a new session
+ *     does. A store refuses it only when it is about to run out of room.
  */
 public record Transaction(
     long readVersion,
@@ -24,7 +26,8 @@ public record Transaction(
     List<Mutation> mutations,
     int slots,
     boolean essential,
-    boolean deferrable) {
+    boolean deferrable,
+    boolean lastResort) {
 
   public Transaction {
     if (slots < 1 || mutations.isEmpty()) {
@@ -48,7 +51,7 @@ public record Transaction(
         "a transaction", sizeBytes(readKeys, readRanges, mutations), Limits.MAX_TRANSACTION_BYTES);
   }
 
-  /** A transaction that is not deferrable. */
+  /** A transaction that is neither deferrable nor a last resort. */
   public Transaction(
       long readVersion,
       List<Key> readKeys,
@@ -56,7 +59,7 @@ public record Transaction(
       List<Mutation> mutations,
       int slots,
       boolean essential) {
-    this(readVersion, readKeys, readRanges, mutations, slots, essential, false);
+    this(readVersion, readKeys, readRanges, mutations, slots, essential, false, false);
   }
 
   /** A transaction that is not essential. */
@@ -81,7 +84,12 @@ public record Transaction(
 
   /** The same transaction, marked as essential and deferrable. */
   public Transaction asDeferrable() {
-    return new Transaction(readVersion, readKeys, readRanges, mutations, slots, true, true);
+    return new Transaction(readVersion, readKeys, readRanges, mutations, slots, true, true, false);
+  }
+
+  /** The same transaction, marked as essential and a last resort. */
+  public Transaction asLastResort() {
+    return new Transaction(readVersion, readKeys, readRanges, mutations, slots, true, false, true);
   }
 
   public boolean isBlind() {

@@ -38,13 +38,16 @@ final class OperatingSpace {
   private volatile long maxSentBytes = Long.MAX_VALUE;
   private volatile boolean isFull;
   private volatile boolean isOverfull;
+  private volatile boolean isExhausted;
 
   /** What had been sent at the last status, and so shows in the next. */
   private long shownBytes;
 
   /** Why the transaction may not be sent, if it may not. Otherwise it counts as sent. */
   Optional<Outcome.Aborted> refusalOf(Transaction transaction) {
-    if (transaction.essential() ? isOverfull && transaction.deferrable() : isFull) {
+    if ((isFull && !transaction.essential())
+        || (isOverfull && transaction.deferrable())
+        || (isExhausted && transaction.lastResort())) {
       return Optional.of(Outcome.Aborted.FULL);
     } else if (transaction.essential()) {
       return Optional.empty();
@@ -64,6 +67,7 @@ final class OperatingSpace {
       long queuedBytes = number(cluster, "qos", "worst_queue_bytes_storage_server").orElse(0);
       isFull = Math.min(storage.bytesAbove(1), log.bytesAbove(1)) < 0;
       isOverfull = Math.min(storage.bytesAbove(0.25), log.bytesAbove(0.25)) < 0;
+      isExhausted = Math.min(storage.bytesAbove(0.2), log.bytesAbove(0.2)) < 0;
       maxSentBytes =
           shownBytes + Math.min(storage.bytesAbove(0.5) - queuedBytes, log.bytesAbove(0.5));
       shownBytes = sentBytes.get();

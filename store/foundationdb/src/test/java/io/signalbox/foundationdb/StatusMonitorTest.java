@@ -44,6 +44,15 @@ class StatusMonitorTest {
     assertThat(refusalOf(GROWTH)).isEqualTo(growth);
   }
 
+  @ParameterizedTest
+  @CsvSource({"200, ", "199, FULL"})
+  void aLastResortIsRefusedLast(long left, Aborted refusal) {
+    monitor.note(VERSION, withMegabytes(500_000, left, 0, 999));
+
+    assertThat(refusalOf(GROWTH.asEssential())).isNull();
+    assertThat(refusalOf(GROWTH.asLastResort())).isEqualTo(refusal);
+  }
+
   @Test
   void whatHasBeenSentCountsUntilAStatusMustShowIt() {
     JsonObject nearlyFull = withMegabytes(1000, 100, 49, 5000);

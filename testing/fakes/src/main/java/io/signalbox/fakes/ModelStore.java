@@ -84,6 +84,7 @@ public final class ModelStore {
   private boolean outage;
   private boolean full;
   private boolean overfull;
+  private boolean exhausted;
   private long aborts;
   private long reads;
   private long largestTransactionBytes;
@@ -139,6 +140,11 @@ public final class ModelStore {
   /** A store that is full and overfull also refuses deferrable transactions. */
   public void setOverfull(boolean overfull) {
     this.overfull = overfull;
+  }
+
+  /** One that is full and exhausted also refuses last resorts. */
+  public void setExhausted(boolean exhausted) {
+    this.exhausted = exhausted;
   }
 
   /** From now on its versions go by time, as FoundationDB's do, and jump ahead by so much. */
@@ -303,7 +309,10 @@ public final class ModelStore {
   private Outcome.Aborted refusalOf(Transaction transaction) {
     if (refusesWhatMayBeTooLarge && TransactionSizes.mayBeTooLarge(transaction)) {
       return Outcome.Aborted.TOO_LARGE;
-    } else if (full && (!transaction.essential() || (overfull && transaction.deferrable()))) {
+    } else if (full
+        && (!transaction.essential()
+            || (overfull && transaction.deferrable())
+            || (exhausted && transaction.lastResort()))) {
       return Outcome.Aborted.FULL;
     } else if (transaction.isBlind()) {
       return null;

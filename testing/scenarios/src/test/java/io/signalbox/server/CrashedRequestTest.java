@@ -87,7 +87,8 @@ class CrashedRequestTest {
     rig.<Outcome>ask(
         done ->
             store.commit(
-                new Transaction(version, List.of(), List.of(), damage, 1, true, false), done));
+                new Transaction(version, List.of(), List.of(), damage, 1, true, false, false),
+                done));
     rig.runFor(ofSeconds(1));
     rig.mayCrashRequests = true;
   }

@@ -393,7 +393,7 @@ class EventRetentionTest extends MovingWatcher {
     rig.<Outcome>ask(
         done ->
             store.commit(
-                new Transaction(version, List.of(), List.of(), row, 1, true, false), done));
+                new Transaction(version, List.of(), List.of(), row, 1, true, false, false), done));
 
     moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
     assertThat(watcher.events()).containsExactly("DELETED /a");

@@ -18,13 +18,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Key;
 import io.signalbox.fakes.ModelStore;
+import io.signalbox.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.zookeeper.data.ACL;
@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Past its second mark a store takes only what leaves little more than it frees. Any client that
@@ -159,7 +158,9 @@ class OverfullStoreTest {
     long withParents = heapBytes();
     IntStream.range(0, 10).forEach(i -> holder.must(delete(top + "/" + i)));
 
-    assertThat(List.of(withParents, heapBytes())).allMatch(bytes -> bytes < before + 1000);
+    // The groups of the ten parents stay until their subscriptions have gone.
+    assertThat(withParents).isLessThan(before + 1000);
+    assertThat(heapBytes()).isLessThan(before + 1000 + 10L * (104 + top.length()));
     stranger.must(exists("/", false));
     assertThat(stranger.events()).filteredOn(it -> !it.startsWith("CREATED")).hasSize(70);
   }
@@ -278,21 +279,55 @@ class OverfullStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The subscribers keep the group's name, which a delete counts as freed",
-      withExceptions = AssertionError.class)
-  void soDoThoseThatHaveAWatcherEach() {
+  void soDoThoseThatHaveAWatcherEachPastTheThirdMark() {
     String parent = "/" + "p".repeat(8000);
     holder.must(create(parent, PERSISTENT));
     holder.must(times(200, i -> create(parent + "/" + i, PERSISTENT)));
     stranger.must(times(200, i -> exists(parent + "/" + i, true)));
     stranger.must(addWatch(parent, false), addWatch("/", true));
-    overfill();
-    long before = heapBytes(key -> key.group().toString());
+    exhaust();
+    long before = heapBytes();
 
     holder.outcomes(times(200, i -> delete(parent + "/" + i)));
 
-    assertThat(heapBytes(key -> key.group().toString())).isLessThan(before * 5 / 4);
+    assertThat(heapBytes()).isLessThan(before * 5 / 4);
+    stranger.must(close());
+    rig.runFor(ofSeconds(5));
+    holder.must(times(200, i -> delete(parent + "/" + i)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"released, 1", "released, 8000", "expired, 1", "expired, 8000"})
+  void aWatchedLockGoesEvenThere(String how, int chars) {
+    String lock = PARENT + "/" + "l".repeat(chars);
+    holder.must(create(lock, EPHEMERAL));
+    stranger.must(get(lock, true), list(PARENT, true), addWatch("/", true));
+    exhaust();
+
+    if (how.equals("released")) {
+      holder.must(delete(lock), delete(LOCK));
+    } else {
+      holder.cut();
+    }
+
+    assertThatTheLockGoes();
+    assertThat(stranger.events()).contains("DELETED " + lock);
+  }
+
+  @Test
+  void noSessionOrEphemeralIsAddedThereButOldSessionsGoOn() {
+    exhaust();
+    stranger.cut();
+    List<Client> crowd = Stream.generate(() -> new Client(rig, 10_000)).limit(20).toList();
+    crowd.forEach(it -> it.beginToConnect(0));
+    stranger.beginToConnect(0);
+    rig.runFor(ofSeconds(1));
+
+    assertThat(crowd).noneMatch(it -> it.wasAnswered() || it.isConnected());
+    assertThat(stranger.outcomes(create("/e", EPHEMERAL), exists(LOCK, false), delete(LOCK)))
+        .containsExactly(ErrorCode.SYSTEM_ERROR, ErrorCode.OK, ErrorCode.OK);
+    rig.store.setExhausted(false);
+    rig.connect(0).must(create("/e", EPHEMERAL));
   }
 
   /** The lock's, from the root down. */
@@ -322,23 +357,23 @@ class OverfullStoreTest {
     rig.store.setOverfull(true);
   }
 
+  private void exhaust() {
+    overfill();
+    rig.store.setExhausted(true);
+  }
+
   private void assertThatTheLockGoes() {
     rig.runFor(holder.lastSent.plus(PROMISED).minus(rig.now()));
     assertThat(stranger.outcomes(exists(LOCK, false))).containsExactly(NO_NODE);
   }
 
-  /** A subscription is charged for a group of its own, since it keeps its deleted node's. */
-  private long heapBytes() {
-    return heapBytes(key -> Rig.textOf(key).charAt(0) + key.group().toString());
-  }
-
   /** As the built-in store counts, which keeps a group's name once for all its rows. */
-  private long heapBytes(Function<Key, String> groupOf) {
+  private long heapBytes() {
     Set<String> groups = new HashSet<>();
     long bytes = 0;
     for (Map.Entry<Key, byte[]> row : rig.store.contents().entrySet()) {
       Key key = row.getKey();
-      boolean isFirst = groups.add(groupOf.apply(key));
+      boolean isFirst = groups.add(key.group().toString());
       bytes += isFirst ? 104 + key.groupLength() : 0;
       bytes += Integer.BYTES + key.length() - key.groupLength() + row.getValue().length;
     }

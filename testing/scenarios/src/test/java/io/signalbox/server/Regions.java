@@ -151,7 +151,7 @@ final class Regions implements Standby.Host, Notes {
   }
 
   static void write(BlockingStore store, List<Mutation> mutations) {
-    var write = new Transaction(0, List.of(), List.of(), mutations, 1, true, false);
+    var write = new Transaction(0, List.of(), List.of(), mutations, 1, true, false, false);
     assertThat(store.<Outcome>await(store.begin((handle, done) -> handle.commit(write, done))))
         .isInstanceOf(Outcome.Committed.class);
   }

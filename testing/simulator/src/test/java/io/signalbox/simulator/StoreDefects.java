@@ -111,7 +111,8 @@ final class StoreDefects {
         mutations,
         asked.slots(),
         asked.essential(),
-        asked.deferrable());
+        asked.deferrable(),
+        asked.lastResort());
   }
 
   private static boolean isIn(String spaces, Key key) {

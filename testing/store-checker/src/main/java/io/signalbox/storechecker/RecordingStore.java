@@ -122,7 +122,8 @@ final class RecordingStore implements Store {
         mutations,
         asked.slots(),
         asked.essential(),
-        asked.deferrable());
+        asked.deferrable(),
+        asked.lastResort());
   }
 
   private <A> void record(Call<A> call, Consumer<A> done, Consumer<Consumer<A>> send) {

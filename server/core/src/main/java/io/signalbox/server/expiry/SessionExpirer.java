@@ -112,9 +112,9 @@ final class SessionExpirer {
   }
 
   /**
-   * One whose reads are only slow does likewise. It renews the claim on a slice that it is busy with
-   * after a quick expirer would have taken it, but before another slow one would, since all may be.
-   * A crowd keeps its slices, since it may be what makes the reads slow.
+   * One whose reads are only slow does likewise. It renews the claim on a slice that it is busy
+   * with after a quick expirer would have taken it, but before another slow one would, since all
+   * may be. A crowd keeps its slices, since it may be what makes the reads slow.
    */
   void setSlow(boolean isSlow) {
     this.isSlow = isSlow;

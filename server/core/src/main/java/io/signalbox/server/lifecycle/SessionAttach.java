@@ -87,7 +87,9 @@ final class SessionAttach implements UnitOfWork {
     /** The version was an old one, and did not plainly give it the session. */
     void needsFreshVersion();
 
-    /** Not now: the store is being loaded, or the handshake may be an abandoned one. */
+    /**
+     * Not now: the store is being loaded or has no room, or the handshake may be an abandoned one.
+     */
     void lockedOut();
 
     /** The session cannot be resumed, but has yet to expire or to lose its ephemerals. */
@@ -113,6 +115,7 @@ final class SessionAttach implements UnitOfWork {
   private final Set<Long> ownEpochs = new HashSet<>(2);
 
   private boolean isDone;
+  private boolean foundNoRoom;
 
   /** What the listener is told if the last run gave the connection no session. */
   private Consumer<Listener> denial = Listener::refused;
@@ -161,6 +164,11 @@ final class SessionAttach implements UnitOfWork {
   }
 
   @Override
+  public void foundNoRoom() {
+    foundNoRoom = true;
+  }
+
+  @Override
   public void prefetch(Wants wants) {
     wants.view().want(wants.tables().sessions().entry(claim.session));
     wants.view().want(wants.tables().expiry().heartbeat(claim.session));
@@ -184,6 +192,7 @@ final class SessionAttach implements UnitOfWork {
     long epoch = Math.max(state.epoch() + 1, txn.view().version());
     boolean locked =
         !importLock.admitsClients(migration.awaitImport())
+            || (foundNoRoom && !resumes)
             || (resumes && (mayBeAbandoned(state) || wasToldOf(epoch, state)))
             || (!isFresh && resumes && isSuspect(state) && !ownEpochs.contains(state.epoch()));
     boolean getsNewSecret =
@@ -223,6 +232,8 @@ final class SessionAttach implements UnitOfWork {
       tables.sessions().write(claim.session, attached.from(claim.host), txn.builder());
       if (resumes) {
         tables.feeds().fence(claim.session, entry, txn.builder());
+      } else {
+        txn.builder().addForGood();
       }
     } else if (resumes && !locked) {
       countAsHeartbeat(state, txn);

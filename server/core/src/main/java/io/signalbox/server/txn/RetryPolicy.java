@@ -1,6 +1,7 @@
 package io.signalbox.server.txn;
 
 import io.signalbox.contract.Outcome;
+import io.signalbox.server.schema.keys.TransactionBuilder;
 import io.signalbox.server.schema.nodes.Holds;
 import io.signalbox.server.schema.nodes.Holds.Side;
 import io.signalbox.server.schema.nodes.Quotas;
@@ -89,13 +90,17 @@ final class RetryPolicy {
     } else if (failure == Outcome.Aborted.FULL) {
       if (room == StoreRoom.EXHAUSTED) {
         halve(works, UnitOfWork::foundNoRoom);
-      } else if (room != StoreRoom.OVERFULL && !group.txn().builder().isDeferrable()) {
+      } else if (room != StoreRoom.OVERFULL && !isRefusedThoughEssential(group.txn().builder())) {
         room = StoreRoom.FULL;
       } else {
         room =
             room != StoreRoom.OVERFULL && conflicts > 0 ? StoreRoom.OVERFULL : StoreRoom.EXHAUSTED;
       }
     }
+  }
+
+  private static boolean isRefusedThoughEssential(TransactionBuilder refused) {
+    return refused.isDeferrable() || refused.isLastResort();
   }
 
   private void halve(List<UnitOfWork> works, Consumer<UnitOfWork> ifAlone) {

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Past the second mark it admits no ordinary write, and only a few hundred others a second,
  * whose events stay in the store for a while (journal/a-full-store-still-coordinates.md). An
  * ephemeral must then be as small as a lock's, and the whole cluster gets a bounded number of them
- * beyond each session's first two (journal/bug-ephemerals-outgrew-a-full-store.md). A full {@link
- * ArchiveBacklog} counts as a full store.
+ * beyond each session's first two (journal/bug-ephemerals-outgrew-a-full-store.md). Past the third
+ * mark the store takes none. A full {@link ArchiveBacklog} counts as a full store.
  */
 public final class Reserve {
   /** Of a node's path, data and ACL. */
@@ -223,6 +223,9 @@ public final class Reserve {
     /** Has a full store take the transaction, given that all its growth was admitted. */
     public void cover(TransactionBuilder builder) {
       builder.excuseGrowth();
+      if (!newEphemerals.isEmpty() && admitted > 0) {
+        builder.addForGood();
+      }
       if (isLastResort) {
         builder.free((long) LAST_RESORT_BYTES * admitted);
       } else {

@@ -211,11 +211,12 @@ final class EventFanOut {
   }
 
   private void deliver(Event event, boolean shareAll, boolean toAll) {
-    if ((event.oneShots & DATA) != 0) {
-      deliver(event, Watch.Kind.DATA, shareAll);
-    }
-    if ((event.oneShots & CHILDREN) != 0) {
-      deliver(event, Watch.Kind.CHILDREN, shareAll);
+    boolean mayBeWatched =
+        (event.oneShots & DATA) != 0 && deliver(event, Watch.Kind.DATA, shareAll);
+    mayBeWatched |=
+        (event.oneShots & CHILDREN) != 0 && deliver(event, Watch.Kind.CHILDREN, shareAll);
+    if (mayBeWatched && event.type == EventType.DELETED && layout.listsWithNode()) {
+      into.keep(Nodes.bytesKeptBySubscribers(event.entry.key, event.entry.stored));
     }
     WatchTables watchTables = view.tables().watchTables();
     List<Watch> persistent = persistentFiredBy(event.type, event.entry.path(), toAll);
@@ -233,7 +234,8 @@ final class EventFanOut {
     }
   }
 
-  private void deliver(Event event, Watch.Kind oneShot, boolean shareAll) {
+  /** Tells whether subscribers may be stored for the watch. */
+  private boolean deliver(Event event, Watch.Kind oneShot, boolean shareAll) {
     PathEntry entry = event.entry;
     if (entry.wasVacant() && oneShot == Watch.Kind.DATA) {
       Watch watch = Watch.data(entry.path());
@@ -241,16 +243,17 @@ final class EventFanOut {
           && log(event, watch, shareAll ? List.of() : withNew(List.of(), watch), shareAll)) {
         dependOnSubscribers(entry, oneShot);
       }
-      return;
+      return false;
     }
     List<Subscriber> stored = shareAll ? List.of() : storedSubscribers(entry, oneShot);
     if (shareAll || !stored.isEmpty() || !newSubscribers.isEmpty()) {
       Watch watch = new Watch(oneShot, entry.path());
       if (!log(event, watch, shareAll ? stored : withNew(stored, watch), shareAll)) {
-        return;
+        return true;
       }
     }
     dependOnSubscribers(entry, oneShot);
+    return !stored.isEmpty();
   }
 
   /** All of them, or more than the limit. */

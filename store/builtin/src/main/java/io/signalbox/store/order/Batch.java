@@ -26,7 +26,7 @@ record Batch(
     List<ByteBuffer> carried,
     List<OwnSections.Logged> unheld,
     boolean full,
-    boolean overfull) {
+    Headroom.Use headroom) {
 
   /** A client that has more bundles than this under way cannot depend on the oldest. */
   private static final int MAX_REMEMBERED_BUNDLES = 1 << 14;
@@ -78,7 +78,7 @@ record Batch(
       OrderedBundle.Verdict verdict;
       if (transaction.predecessor().filter(it -> !didCommit(it, bundle, committed)).isPresent()) {
         verdict = OrderedBundle.Verdict.PREDECESSOR_FAILED;
-      } else if ((full && !transaction.isEssential()) || (overfull && transaction.isDeferrable())) {
+      } else if ((full && !transaction.isEssential()) || headroom.refuses(transaction)) {
         verdict = OrderedBundle.Verdict.FULL;
       } else {
         verdict = resolver.judge(transaction, round, counts);

@@ -3,39 +3,71 @@ package io.signalbox.store.order;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Report;
+import io.signalbox.store.protocol.TransactionHeaders;
 import java.util.HashMap;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * How far essential transactions may take the data past its high-water mark. Deletes leave their
- * events in the store for a while, and without a second mark those could run it out of memory.
+ * events in the store for a while, and without a second mark those could run it out of memory. New
+ * sessions and their locks go on until a third mark, which leaves room to repair a node
+ * (journal/bug-a-crowd-of-sessions-outgrows-a-full-store.md).
  */
 final class Headroom {
-  /** The second mark is this fraction of the first above it. */
-  private static final int DIVISOR = 5;
+  private static final Logger LOG = LoggerFactory.getLogger(Headroom.class);
+
+  /** Each is a multiple of the first mark. A node that has lost its disk copies up to 1.36. */
+  private static final double SECOND_MARK = 1.2;
+
+  private static final double THIRD_MARK = 1.3;
+
+  /** By the fullest node. */
+  enum Use {
+    BELOW_SECOND_MARK,
+    PAST_SECOND_MARK,
+    PAST_THIRD_MARK;
+
+    boolean refuses(TransactionHeaders transaction) {
+      return this != BELOW_SECOND_MARK
+          && (transaction.isDeferrable()
+              || (this == PAST_THIRD_MARK && transaction.isLastResort()));
+    }
+  }
 
   private final long ownMarkBytes;
 
   /** Of the nodes that are full: what each held when it was first seen to be. */
   private final Map<Integer, Long> fullAtBytes = new HashMap<>();
 
+  private boolean hasWarned;
+
   Headroom(long ownMarkBytes) {
     this.ownMarkBytes = ownMarkBytes;
   }
 
-  /** Whether any node is past its second mark. */
-  boolean isUsedUp(GossipView view) {
-    boolean isUsedUp = false;
+  Use useIn(GossipView view) {
+    double most = 0;
     for (Map.Entry<Integer, Report> each : view.reports().entrySet()) {
       Report.Data data = each.getValue().data();
       if (view.hasFullMemory(each.getKey())) {
         long mark = markOf(each.getKey(), data, view);
-        isUsedUp |= data.usedBytes() - mark > mark / DIVISOR;
+        most = Math.max(most, data.usedBytes() / (double) Math.max(1, mark));
       } else {
         fullAtBytes.remove(each.getKey());
       }
     }
-    return isUsedUp;
+    if (most > THIRD_MARK && !hasWarned) {
+      LOG.warn(
+          "The store is so full that it refuses new sessions and ephemerals. Delete some nodes with"
+              + " 'signalbox tree rm', which needs no session, or give the store more memory");
+    }
+    hasWarned = most > (hasWarned ? SECOND_MARK : THIRD_MARK);
+    if (most > THIRD_MARK) {
+      return Use.PAST_THIRD_MARK;
+    }
+    return most > SECOND_MARK ? Use.PAST_SECOND_MARK : Use.BELOW_SECOND_MARK;
   }
 
   /** Until a node has told its capacity, the mark is a low guess. */

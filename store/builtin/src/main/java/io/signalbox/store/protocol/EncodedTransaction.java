@@ -63,6 +63,7 @@ public final class EncodedTransaction {
     Footprints footprints = scratch.footprints(2 * keys);
     flags |= transaction.essential() ? TransactionHeaders.ESSENTIAL : 0;
     flags |= transaction.deferrable() ? TransactionHeaders.DEFERRABLE : 0;
+    flags |= transaction.lastResort() ? TransactionHeaders.LAST_RESORT : 0;
     flags |= TransactionHeaders.FINE;
     addReads(transaction.readKeys(), transaction.readRanges(), hasher, footprints);
     addRuns(mutations, hasher, footprints, out);

@@ -43,6 +43,9 @@ public final class TransactionHeaders {
   static final int DEFERRABLE = 32;
   public static final int FINE = 64;
 
+  /** Nodes of 0.5 pass over it, so it needs no new format. */
+  static final int LAST_RESORT = 128;
+
   private final ByteReader in;
   private int index = -1;
   private int firstSlot;
@@ -123,6 +126,10 @@ public final class TransactionHeaders {
 
   public boolean isDeferrable() {
     return (flags & DEFERRABLE) != 0;
+  }
+
+  public boolean isLastResort() {
+    return (flags & LAST_RESORT) != 0;
   }
 
   public long readRound() {

@@ -107,7 +107,8 @@ final class CountRecords {
             mutations,
             transaction.slots(),
             transaction.essential(),
-            transaction.deferrable()));
+            transaction.deferrable(),
+            transaction.lastResort()));
   }
 
   /** Reports a commit with the sums of its counts, or as unknown if they cannot be had. */

@@ -18,7 +18,6 @@ import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.proto.CreateRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fleet of ordinary clients comes to a store that is full already. */
 class CrowdedFullStoreTest {
@@ -30,9 +29,6 @@ class CrowdedFullStoreTest {
   private static final double MOST_IN_A_REPAIR = 1.36;
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-a-crowd-of-sessions-outgrows-a-full-store.md",
-      withExceptions = AssertionError.class)
   void itsSessionsLeaveTheStoreRoomForARepair(@TempDir Path directory) throws Exception {
     try (var cluster =
             LocalCluster.up(directory, 1, 1, "store.memory=64m", "session.max-timeout=600s");

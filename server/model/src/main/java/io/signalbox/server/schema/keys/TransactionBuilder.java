@@ -37,6 +37,11 @@ public final class TransactionBuilder {
 
   private long freedBytes;
 
+  /** The part of that which may stay in the store after all. */
+  private long keptBytes;
+
+  private boolean addsForGood;
+
   /** Where among the mutations the change to the {@link NodeCounts} is, or -1. */
   private int nodeCountAt = -1;
 
@@ -107,7 +112,26 @@ public final class TransactionBuilder {
    * go whatever strangers watch, and keeps a heap whose every node is deleted so at two thirds.
    */
   public boolean isDeferrable() {
-    return !grows && leftBytes > freedBytes + freedBytes / 4;
+    return !grows && leavesMoreThan(freedBytes);
+  }
+
+  /** It adds a session or an ephemeral, of which there is no bound to the number. */
+  public void addForGood() {
+    addsForGood = true;
+  }
+
+  /** So much of what it frees is in fact held by others for now. */
+  public void keep(long bytes) {
+    keptBytes += bytes;
+  }
+
+  /** Whether a store that is about to run out of room may refuse it. */
+  public boolean isLastResort() {
+    return !grows && (addsForGood || (keptBytes > 0 && leavesMoreThan(freedBytes - keptBytes)));
+  }
+
+  private boolean leavesMoreThan(long bytes) {
+    return leftBytes > bytes + bytes / 4;
   }
 
   /** Makes it count as too large, though a store might take it. */
@@ -202,6 +226,8 @@ public final class TransactionBuilder {
     isOversized |= other.isOversized;
     leftBytes += other.leftBytes;
     freedBytes += other.freedBytes;
+    keptBytes += other.keptBytes;
+    addsForGood |= other.addsForGood;
   }
 
   public boolean changeNothing() {
@@ -236,6 +262,7 @@ public final class TransactionBuilder {
   }
 
   public Transaction toTransaction(long readVersion, int slots) {
-    return new Transaction(readVersion, keys, ranges, mutations, slots, !grows, isDeferrable());
+    return new Transaction(
+        readVersion, keys, ranges, mutations, slots, !grows, isDeferrable(), isLastResort());
   }
 }

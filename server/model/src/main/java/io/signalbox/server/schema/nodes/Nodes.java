@@ -347,6 +347,14 @@ public final class Nodes {
         + dataBytes;
   }
 
+  /**
+   * What a node's delete does not free while it has subscribers, since they lie in its group. An
+   * ephemeral frees a second copy of its path, which pays for its event.
+   */
+  public static long bytesKeptBySubscribers(Key key, Node deleted) {
+    return deleted.exists() && deleted.identity().owner() == 0 ? Keyspace.pathBytes(key) : 0;
+  }
+
   private void update(Key key, Node before, Node after, int version, TransactionBuilder into) {
     if (!after.sharesIdentityWith(before)) {
       Identity identity = after.identity();
