@@ -25,6 +25,7 @@ import io.signalbox.cli.node.StatusCommand;
 import io.signalbox.cli.node.StoreCommand;
 import io.signalbox.cli.node.TrainCommand;
 import io.signalbox.cli.node.VotersCommand;
+import io.signalbox.cli.pod.PodCommand;
 import io.signalbox.cli.roll.MayStopCommand;
 import io.signalbox.cli.roll.RollCommand;
 import io.signalbox.cli.standby.PromoteCommand;
@@ -102,6 +103,7 @@ public final class Signalbox {
           PromoteCommand.class,
           ConfigCommand.class,
           CertificatesCommand.class,
+          PodCommand.class,
           TrainCommand.class);
 
   /** The launcher names here the class of a command whose jars no node has on its classpath. */

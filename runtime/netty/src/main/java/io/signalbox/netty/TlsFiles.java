@@ -22,6 +22,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,8 +41,13 @@ public record TlsFiles(
   public static final String CERTIFICATE = "tls.crt";
   public static final String AUTHORITY = "ca.crt";
 
-  private static final Pattern PKCS8 =
-      Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]*)-----END PRIVATE KEY-----");
+  private static final Pattern PEM_KEY =
+      Pattern.compile("-----BEGIN (RSA )?PRIVATE KEY-----([^-]*)-----END (RSA )?PRIVATE KEY-----");
+
+  /**
+   * What PKCS #8 has between its length and an RSA key's, in DER: its version and the algorithm.
+   */
+  private static final String RSA_HEADER = "020100" + "300d06092a864886f70d0101010500" + "0482";
 
   private static final int DIGITAL_SIGNATURE = 0;
   private static final List<String> SERVER_AUTH_OR_ANY =
@@ -126,11 +132,12 @@ public record TlsFiles(
 
   private static PrivateKey key(Path file, X509Certificate certificate) {
     try {
-      Matcher pem = PKCS8.matcher(new String(Files.readAllBytes(file), UTF_8));
+      Matcher pem = PEM_KEY.matcher(new String(Files.readAllBytes(file), UTF_8));
       if (!pem.find()) {
         throw unusable(file, "it must be PKCS #8, as 'openssl pkcs8 -topk8 -nocrypt' writes");
       }
-      var encoded = new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pem.group(1)));
+      byte[] der = Base64.getMimeDecoder().decode(pem.group(2));
+      var encoded = new PKCS8EncodedKeySpec(pem.group(1) == null ? der : wrapRsaKey(der));
       PrivateKey key =
           KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
               .generatePrivate(encoded);
@@ -143,6 +150,13 @@ public record TlsFiles(
     } catch (GeneralSecurityException | IllegalArgumentException _) {
       throw unusable(file, "it is not the RSA or EC key of " + CERTIFICATE);
     }
+  }
+
+  /** Helm and cert-manager write an RSA key as PKCS #1, which Java reads only inside PKCS #8. */
+  private static byte[] wrapRsaKey(byte[] key) {
+    HexFormat hex = HexFormat.of();
+    String body = RSA_HEADER + hex.toHexDigits((short) key.length) + hex.formatHex(key);
+    return hex.parseHex("3082" + hex.toHexDigits((short) (body.length() / 2)) + body);
   }
 
   private static boolean belongTogether(PrivateKey key, X509Certificate certificate)

@@ -137,10 +137,19 @@ final class ChaosOptions {
               + " second before each, and delete it when that is undone.")
   Path faultFile;
 
+  @Option(
+      names = "--stop-file",
+      paramLabel = "FILE",
+      description = "With --connect: the time is up as soon as this file exists.")
+  Path stopFile;
+
   /** Checks them, and fills in what was left open. */
   void settle() throws IOException {
     if (seconds < 1 || clients < 1 || movesPerSecond < 1 || sessionSeconds < 1 || cutSeconds < 1) {
       throw new ChaosFailure("times, clients and the rate must be at least 1");
+    }
+    if (stopFile != null && outsideServers == null) {
+      throw new ChaosFailure("--stop-file needs --connect");
     }
     directory =
         directory == null ? Files.createTempDirectory("chaos") : Files.createDirectories(directory);

@@ -213,19 +213,27 @@ final class ChaosRun {
     return List.of();
   }
 
-  private static boolean comesTrueBy(BooleanSupplier condition, long endNanos)
+  private boolean comesTrueBy(BooleanSupplier condition, long endNanos)
       throws InterruptedException {
-    while (System.nanoTime() < endNanos && !condition.getAsBoolean()) {
+    while (isBefore(endNanos) && !condition.getAsBoolean()) {
       Thread.sleep(FAULT_FILE_PAUSE);
     }
-    return System.nanoTime() < endNanos;
+    return isBefore(endNanos);
+  }
+
+  private boolean isBefore(long endNanos) {
+    return System.nanoTime() < endNanos
+        && (options.stopFile == null || !Files.exists(options.stopFile));
   }
 
   private List<String> loseRacks(Recording recording, long endNanos) throws InterruptedException {
     for (Duration gap = FIRST_RACK_LOSS;
         System.nanoTime() + gap.toNanos() < endNanos;
         gap = TIME_BETWEEN_RACK_LOSSES) {
-      Thread.sleep(gap);
+      long dueNanos = System.nanoTime() + gap.toNanos();
+      if (!comesTrueBy(() -> System.nanoTime() >= dueNanos, endNanos)) {
+        break;
+      }
       progress("a quarter of the clients vanish");
       recording.loseRack();
     }
