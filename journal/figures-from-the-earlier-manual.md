@@ -244,7 +244,7 @@ Grafana**, which could not be installed where this was written.
 - After all store nodes have crashed, service [takes 10 to 16 s to return](failures-at-full-size.md#the-whole-store), and clients may give up sooner.
 - On FoundationDB, a [knob that is raised out of sight](bug-a-batch-for-every-commit-stopped-foundationdb.md) can stop every server until a restore.
 - After an import, a restore, a move or a promotion, a TTL node can [stay for up to its whole TTL longer](bug-a-loaded-ttl-node-went-early.md). So can one from before an upgrade.
-- `tree cp` and `tree load` can [leave out the children of a node with a short TTL](breaking-the-tree-commands.md#what-is-open), which they then list.
+- `tree cp` and `tree load` can [leave out the children of a node with a short TTL](breaking-the-tree-commands.md), which they then list.
 - On slow disks a write to a node [starves](bug-ending-sessions-starve-a-parents-writes.md) while the owners of its children keep expiring, [above all a `setACL`](bug-new-acls-kept-locks-on-slow-disks.md).
 - A restarted cache can be [refused its watches](bug-a-restarted-cache-was-refused-its-watches.md) until its old session has expired.
 - Beside many greedy clients, a small request [waits for 2 to 6 s](bug-greedy-clients-together-filled-the-heap.md#still-open).
