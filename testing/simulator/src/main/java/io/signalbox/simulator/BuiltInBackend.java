@@ -46,6 +46,9 @@ final class BuiltInBackend implements Backend {
     while (machines.size() < world.shape().storeNodes()) {
       newMachine(this::seeds);
     }
+    if (world.shape().voters() > world.shape().copies()) {
+      world.counters().count("store: began with five voters and three copies");
+    }
     operatorLoop = world.simulation().newProcess().newLoop();
   }
 
@@ -138,6 +141,7 @@ final class BuiltInBackend implements Backend {
                 StoreSettings.of(CLUSTER, itsSeeds.get(), address)
                     .withRole(shape.zoneOf(address.host()), true)
                     .withCopies(shape.copies())
+                    .withVoters(shape.voters() > shape.copies() ? shape.voters() : 3)
                     .withLoops(world.dice().from(1, 2), world.dice().from(1, 2))
                     .withTuning(shape.storeTuning()),
             () -> shape.storeNodes() >= 3 && resizing.isOver() && !isReplacingDisks());
@@ -198,13 +202,20 @@ final class BuiltInBackend implements Backend {
   private void replaceDisks(ProcessFaults processes, boolean withOldOnes) {
     if (!isReplacingDisks()) {
       for (int count = world.dice().from(1, resizing.fewestCopies() / 2); count > 0; count--) {
-        replaceDisk(processes, withOldOnes);
+        replaceDisk(world.dice().among(machines), processes, withOldOnes);
       }
     }
   }
 
-  private void replaceDisk(ProcessFaults processes, boolean withOldOne) {
-    StoreMachine machine = world.dice().among(machines);
+  /** For a store with five copies that is whole. One disk is then empty, and the other old. */
+  void loseTwoDisks(Episodes episodes) {
+    ProcessFaults processes = new ProcessFaults(world, episodes, () -> machines);
+    int first = world.dice().from(0, machines.size() - 2);
+    replaceDisk(machines.get(first), processes, false);
+    replaceDisk(machines.get(first + 1), processes, true);
+  }
+
+  private void replaceDisk(StoreMachine machine, ProcessFaults processes, boolean withOldOne) {
     if (machine.claimed || resizing.isLeaving(machine)) {
       return;
     }

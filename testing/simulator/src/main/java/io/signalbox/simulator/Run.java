@@ -49,6 +49,7 @@ public final class Run {
   private StreamReaders readers;
   private CutOver.Way way;
   private CutOver cutOver;
+  private boolean losesTwoDisks;
   private boolean started;
   private boolean striking;
   private int round;
@@ -120,6 +121,13 @@ public final class Run {
     return run.run();
   }
 
+  /** The seed's run, but two disks are lost under load first. Its store must have five copies. */
+  static Result withTwoLostDisks(long seed) {
+    Run run = new Run(seed, false, false, false, Seams.SOUND);
+    run.losesTwoDisks = true;
+    return run.run();
+  }
+
   /** Another run than the plain one of that seed: see {@link Pileups}. Timeouts are longer too. */
   public static Result withPileups(long seed) {
     return of(seed, true, false, false);
@@ -169,6 +177,10 @@ public final class Run {
       readers =
           new StreamReaders(
               world, cluster.backend(), evidence -> fail(StreamReaders.SAME_COPIES, evidence));
+    }
+    if (losesTwoDisks && cluster.backend() instanceof BuiltInBackend store) {
+      runUntil(() -> false, world.shape().sessionTimeout());
+      store.loseTwoDisks(episodes);
     }
     if (way != null) {
       strike();

@@ -86,6 +86,11 @@ record Shape(
         1000);
   }
 
+  /** Half the stores that have the nodes for it begin with five voters and three copies. */
+  int voters() {
+    return storeNodes >= 5 && clients % 2 == 0 ? 5 : copies;
+  }
+
   /** The zone of a host such as store-4. Hosts without a number have none. */
   String zoneOf(String host) {
     String number = host.replaceAll("\\D", "");

@@ -3,6 +3,7 @@ package io.signalbox.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.history.check.Promise;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -17,6 +18,7 @@ class SeedsTest {
   private static final int FIRST_SEEDS = 150;
   private static final int PILE_UP_SEEDS = 12;
   private static final int KEEPER_SEEDS = 24;
+  private static final int TWO_DISK_SEEDS = 4;
 
   /**
    * Every seed that ever failed: journal/simulator.md says why. Any change to the code changes what
@@ -104,6 +106,7 @@ class SeedsTest {
           "contract: commit CONFLICT",
           "contract: commit UNKNOWN",
           "contract: read TOO_OLD",
+          "store: began with five voters and three copies",
           "store: lost two disks at once",
           "store: removed a node that was out",
           "store: removed a running node",
@@ -135,6 +138,20 @@ class SeedsTest {
     Stream<String> promises = Stream.of(Promise.values()).map(promise -> "promise: " + promise);
     assertThat(Stream.concat(promises, RARE_PATHS.stream()))
         .allSatisfy(name -> assertThat(coverage.times(name)).as(name).isPositive());
+  }
+
+  /** Few seeds draw that, and any change of timing changes which. */
+  @Test
+  void fiveCopiesOutlastTheLossOfTwoDisksAtOnce() {
+    LongStream seeds =
+        LongStream.iterate(1, seed -> seed + 1)
+            .filter(seed -> World.of(seed, Duration.ofSeconds(6)).shape().copies() == 5)
+            .limit(TWO_DISK_SEEDS);
+
+    Coverage coverage = passAll(LongStream.of(seeds.toArray()), Run::withTwoLostDisks);
+
+    assertThat(coverage.times("store: lost two disks at once"))
+        .isGreaterThanOrEqualTo(TWO_DISK_SEEDS);
   }
 
   @Test
