@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -26,6 +27,7 @@ public final class NettyRuntime implements AutoCloseable {
   private final Transport transport;
   private final Consumer<Throwable> onBroken;
   private final NettyNetwork network;
+  private final List<Thread> monitors = new CopyOnWriteArrayList<>();
 
   /** A runtime that halts the process if a task or a receiver throws. */
   public NettyRuntime() {
@@ -55,6 +57,16 @@ public final class NettyRuntime implements AutoCloseable {
     return start(name, longestBeat);
   }
 
+  /** From now on, logs why the whole process has stood still, or a loop with such a name. */
+  public void logStalls(Predicate<String> isWatched) {
+    Consumer<String> log = LoggerFactory.getLogger(StallMonitor.class)::info;
+    monitors.add(
+        Thread.ofPlatform()
+            .name("stall-monitor")
+            .daemon()
+            .start(() -> new StallMonitor(loops, isWatched, log, System.nanoTime()).run()));
+  }
+
   /** TCP, for this runtime's loops. */
   public NettyNetwork network() {
     return network;
@@ -63,6 +75,7 @@ public final class NettyRuntime implements AutoCloseable {
   /** Closes every link and port, and waits for the loops to end. No loop may call this. */
   @Override
   public void close() {
+    monitors.forEach(Thread::interrupt);
     loops.stream().map(NettyLoop::stop).toList().forEach(end -> end.awaitUninterruptibly());
   }
 
