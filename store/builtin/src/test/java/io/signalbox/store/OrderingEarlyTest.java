@@ -167,6 +167,39 @@ class OrderingEarlyTest {
     assertThat(slow).isLessThanOrEqualTo(2);
   }
 
+  @Test
+  void aSectionThatWasOnlyLateCostsTheOneSyncForAMoment() {
+    warmUp();
+    Client late = connectAnother();
+    IntStream.range(0, 3)
+        .forEach(node -> story.cluster.disks[node].setSyncTime(story.cluster.simulation, SYNC));
+    story.letPass(1000);
+    followers().forEach(node -> story.cluster.network.cut("client-2", SimulatedCluster.host(node)));
+    begin(late);
+    story.letPass(10);
+    story.cluster.network.healAll();
+    story.letPass(150);
+    List<Duration> times =
+        IntStream.range(0, 11).mapToObj(_ -> story.time(() -> story.write(1))).sorted().toList();
+
+    assertThat(times.get(5)).isLessThan(SYNC.multipliedBy(3).dividedBy(2));
+  }
+
+  @Test
+  void aServerThatGoesOnReachingOnlyTheLeaderSoonDelaysOneEntryASecond() {
+    warmUp();
+    Client lame = connectAnother();
+    followers().forEach(node -> story.cluster.network.cut("client-2", SimulatedCluster.host(node)));
+    int slow = 0;
+    for (int i = 0; i < 200; i++) {
+      begin(lame);
+      slow += story.time(() -> story.write(1)).compareTo(Duration.ofMillis(4)) > 0 ? 1 : 0;
+      story.letPass(20);
+    }
+
+    assertThat(slow).isLessThanOrEqualTo(7);
+  }
+
   /** The two logs of each node are torn at different places, again and again. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})

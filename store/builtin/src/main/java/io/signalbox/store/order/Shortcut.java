@@ -22,6 +22,11 @@ final class Shortcut {
   /** A larger section may take much longer to reach one replica than another. */
   private static final int MAX_EARLY_BYTES = 1 << 20;
 
+  /** Every server commits at least this often. */
+  private static final int RELAPSE_TICKS = 8;
+
+  private static final int PAUSE_GROWTH = 8;
+
   enum Kind {
     CARRY,
     ORDER_EARLY,
@@ -39,6 +44,7 @@ final class Shortcut {
   private long bytesLastSecond;
   private long ticks;
   private long pausedThroughTicks = -1;
+  private long pauseTicks;
 
   Shortcut(int self, StoreTuning tuning, OrderLog log) {
     this.self = self;
@@ -59,9 +65,16 @@ final class Shortcut {
         : Kind.NONE;
   }
 
-  /** A voter lacked a section. A client that reaches only the leader must not delay every entry. */
+  /**
+   * A voter lacked a section. As a rule it was only late, but a client that reaches only the leader
+   * must not delay every entry. So the pause is short, and grows if the next follows at once.
+   */
   void pause() {
-    pausedThroughTicks = ticks + TICKS_PER_SECOND;
+    if (ticks > pausedThroughTicks) {
+      boolean isRelapse = ticks <= pausedThroughTicks + RELAPSE_TICKS;
+      pauseTicks = Math.clamp(isRelapse ? PAUSE_GROWTH * pauseTicks : 0, 1, TICKS_PER_SECOND);
+    }
+    pausedThroughTicks = ticks + pauseTicks;
   }
 
   /**
