@@ -1,6 +1,8 @@
 package io.signalbox.store.replica;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.signalbox.store.protocol.Rounds;
+import io.signalbox.store.protocol.SectionId;
 
 /**
  * Where the sections of one log segment lie, and which of them are known to have been ordered. It
@@ -23,6 +25,13 @@ final class SectionIndex {
   private long lastPeriod;
   private long lastRound;
   private long weight;
+
+  /** Never zero. */
+  static long keyOf(SectionId id) {
+    long rest = ((long) id.set() << Integer.SIZE) | (id.checksum() & 0xffffffffL);
+    return Hashing.komihash5_0().hashLongLongLongToLong(id.client(), id.sequence(), rest)
+        | 1L << 63;
+  }
 
   void add(long key, int offset, long sectionLastPeriod, int sectionWeight) {
     if (2 * ++size > keys.length) {
