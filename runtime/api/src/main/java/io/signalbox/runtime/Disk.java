@@ -27,6 +27,14 @@ public interface Disk {
   /** Gives a file another name at one stroke, in place of any of that name. */
   void rename(String from, String to);
 
+  /**
+   * As {@link #rename}, but the file that is replaced gets the other's name, so that its room can
+   * be used again. A disk that cannot do that frees it. Neither file may be open.
+   */
+  default void exchange(String from, String to) {
+    rename(from, to);
+  }
+
   /** Harmless if there is no such file. */
   void delete(String name);
 
@@ -62,7 +70,7 @@ public interface Disk {
 
     /**
      * Makes the file empty but keeps its room, since a sync that need not grow a file takes half as
-     * long. Until it is closed or truncated, what it held may show as junk after its last byte.
+     * long. Until it is truncated, what it held may show as junk after its last byte.
      */
     void rewind();
 

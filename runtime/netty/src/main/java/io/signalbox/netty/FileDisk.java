@@ -199,6 +199,16 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public void exchange(String from, String to) {
+    Path path = directory.resolve(from);
+    if (attempt("rename", path, () -> NameExchange.exchange(path, directory.resolve(to)))) {
+      perform("rename", path, () -> syncNames(directory));
+    } else {
+      rename(from, to);
+    }
+  }
+
+  @Override
   public void delete(String name) {
     Path path = directory.resolve(name);
     unlink(

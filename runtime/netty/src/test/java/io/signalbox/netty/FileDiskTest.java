@@ -15,6 +15,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileDiskTest {
@@ -52,6 +56,35 @@ class FileDiskTest {
 
       assertThat(disk.list()).containsExactly("log");
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void anExchangeKeepsTheFileThatItReplaces() throws IOException {
+    try (FileDisk disk = FileDisk.open(directory)) {
+      Files.writeString(directory.resolve("draft"), "first");
+      disk.exchange("draft", "file");
+      assertThat(disk.list()).containsExactly("file");
+
+      Files.writeString(directory.resolve("draft"), "second");
+      disk.exchange("draft", "file");
+      assertThat(directory.resolve("file")).hasContent("second");
+      assertThat(directory.resolve("draft")).hasContent("first");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"90000, 100000", "50000, 50000"})
+  void aFileThatIsUsedAgainKeepsALittleSpareRoom(int written, long kept) throws IOException {
+    Files.write(directory.resolve("old"), new byte[100_000]);
+    try (FileDisk disk = FileDisk.open(directory);
+        Disk.File file = disk.open("old")) {
+      file.rewind();
+      file.append(ByteBuffer.allocate(written));
+      file.sync();
+    }
+
+    assertThat(directory.resolve("old")).hasSize(kept);
   }
 
   @Test

@@ -153,6 +153,15 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public void exchange(String from, String to) {
+    Contents replaced = files.get(to);
+    rename(from, to);
+    if (replaced != null) {
+      files.put(from, replaced);
+    }
+  }
+
+  @Override
   public void delete(String name) {
     change();
     awaitDurability.run();

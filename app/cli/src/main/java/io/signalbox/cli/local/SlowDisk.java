@@ -31,6 +31,12 @@ record SlowDisk(Disk disk, Supplier<Duration> syncDelay) implements Disk {
   }
 
   @Override
+  public void exchange(String from, String to) {
+    await();
+    disk.exchange(from, to);
+  }
+
+  @Override
   public void delete(String name) {
     await();
     disk.delete(name);

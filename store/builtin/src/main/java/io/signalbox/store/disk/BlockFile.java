@@ -11,6 +11,10 @@ import java.util.zip.CRC32C;
  * A file of checksummed blocks that is written once and appears all at once, so that any flaw in it
  * is a {@link CorruptionException}. A block is its length, its checksum and its bytes. The first
  * holds only the format's version, and an empty one ends the file.
+ *
+ * <p>A file that is written over an old one is <i>salted</i>: its second block is a random number,
+ * which every later checksum covers together with the file's name. So if the disk loses a write,
+ * what lay there before is damage, and never data.
  */
 public final class BlockFile {
   /** Ends the name of a file that is still being written. */
@@ -21,6 +25,8 @@ public final class BlockFile {
    * such files last changed. Nothing rewrites old files, so no release may stop reading them.
    */
   static final int FORMAT = 2;
+
+  private static final int SALTED_FORMAT = Release.FORMAT_0_6;
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
@@ -66,18 +72,49 @@ public final class BlockFile {
     }
   }
 
+  /** Whether the file begins as a salted one. Only those may be written over. */
+  static boolean isSalted(Disk.File file) {
+    int bytes = HEADER_BYTES + Integer.BYTES;
+    try {
+      return file.size() >= bytes && file.read(0, bytes).getInt(HEADER_BYTES) == SALTED_FORMAT;
+    } catch (DiskException unreadable) {
+      return false;
+    }
+  }
+
+  private static long saltOf(String name, long random) {
+    return random ^ (long) name.hashCode() << Integer.SIZE;
+  }
+
   /** A file being written. */
   public static final class TempFile {
     private final Disk disk;
     private final String name;
+    private final String draft;
     private final Disk.File file;
+    private final boolean isSalted;
+    private long salt;
     private long syncedBytes;
 
     public TempFile(Disk disk, String name) {
+      this(disk, name, name + TEMP_SUFFIX, disk.create(name + TEMP_SUFFIX), FORMAT);
+    }
+
+    private TempFile(Disk disk, String name, String draft, Disk.File file, int format) {
       this.disk = disk;
       this.name = name;
-      this.file = disk.create(name + TEMP_SUFFIX);
-      append(ByteBuffer.allocate(Integer.BYTES).putInt(0, FORMAT));
+      this.draft = draft;
+      this.file = file;
+      this.isSalted = format == SALTED_FORMAT;
+      append(ByteBuffer.allocate(Integer.BYTES).putInt(0, format));
+    }
+
+    /** In an empty or rewound file, which has the draft's name. The file that it replaces gets that. */
+    static TempFile salted(Disk disk, String name, String draft, Disk.File file, long random) {
+      TempFile tempFile = new TempFile(disk, name, draft, file, SALTED_FORMAT);
+      tempFile.append(ByteBuffer.allocate(Long.BYTES).putLong(0, random));
+      tempFile.salt = saltOf(name, random);
+      return tempFile;
     }
 
     public long size() {
@@ -108,17 +145,21 @@ public final class BlockFile {
 
     /** Puts the finished file in the place of any file of its name. */
     public void publish() {
-      disk.rename(name + TEMP_SUFFIX, name);
+      if (isSalted) {
+        disk.exchange(draft, name);
+      } else {
+        disk.rename(draft, name);
+      }
     }
 
     public void discard() {
       file.close();
-      disk.delete(name + TEMP_SUFFIX);
+      disk.delete(draft);
     }
 
     private void append(ByteBuffer block) {
       ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-      file.append(header.putInt(block.remaining()).putInt(checksum(block, size())).flip(), block);
+      file.append(header.putInt(block.remaining()).putInt(checksum(block, size() ^ salt)).flip(), block);
     }
   }
 
@@ -127,6 +168,7 @@ public final class BlockFile {
     private final String name;
     private final Disk.File file;
     private long offset;
+    private long salt;
 
     public Reader(Disk disk, String name) {
       if (!disk.list().contains(name)) {
@@ -135,7 +177,11 @@ public final class BlockFile {
       this.name = name;
       this.file = disk.open(name);
       try {
-        checkFormat(name, next());
+        ByteBuffer format = next();
+        checkFormat(name, format);
+        if (format.getInt(0) >= SALTED_FORMAT) {
+          salt = saltOf(name, next().getLong());
+        }
       } catch (DiskException unreadable) {
         file.close();
         throw unreadable;
@@ -153,7 +199,7 @@ public final class BlockFile {
         throw new CorruptionException(name, "a bad length at byte " + offset);
       }
       ByteBuffer block = file.read(offset + HEADER_BYTES, length);
-      if (header.getInt() != checksum(block, offset)) {
+      if (header.getInt() != checksum(block, offset ^ salt)) {
         throw new CorruptionException(name, "a bad checksum at byte " + offset);
       }
       offset += HEADER_BYTES + length;

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 public final class StoreFiles {
   private static final Pattern NAME =
       Pattern.compile(
-          "(identity|may-grow|committed|partition-\\d+|[a-z-]+\\.log\\.\\d{12})(%s)?"
+          "(identity|may-grow|committed|checkpoint(?=\\.)|partition-\\d+|[a-z-]+\\.log\\.\\d{12})(%s)?"
               .formatted(Pattern.quote(BlockFile.TEMP_SUFFIX)));
 
   private StoreFiles() {}

@@ -2,10 +2,11 @@ package io.signalbox.store.order;
 
 import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Release;
 import io.signalbox.store.disk.BlockFile;
 import io.signalbox.store.disk.CorruptionException;
+import io.signalbox.store.disk.SpareFile;
 import java.nio.ByteBuffer;
-import java.util.List;
 
 /**
  * A file beside the order log that names a round which the log has had, synced and committed. A log
@@ -20,14 +21,16 @@ final class CommitFile {
   static final String NAME = "committed";
 
   private final Disk disk;
+  private final SpareFile spare;
   private final Loop owner;
   private final Loop background;
   private long foundRound;
   private long writtenRound;
   private boolean writing;
 
-  CommitFile(Disk disk, Loop owner, Loop background) {
+  CommitFile(Disk disk, Loop owner, Loop background, long seed) {
     this.disk = disk;
+    this.spare = new SpareFile(disk, NAME, seed);
     this.owner = owner;
     this.background = background;
   }
@@ -53,7 +56,7 @@ final class CommitFile {
   }
 
   /** Does nothing while the disk is busy with the last one. */
-  void write(long round) {
+  void write(long round, int format) {
     if (writing || round <= writtenRound) {
       return;
     }
@@ -61,7 +64,11 @@ final class CommitFile {
     writtenRound = round;
     background.execute(
         () -> {
-          BlockFile.write(disk, NAME, List.of(ByteBuffer.allocate(Long.BYTES).putLong(0, round)));
+          BlockFile.TempFile file =
+              format >= Release.FORMAT_0_6 ? spare.begin(NAME, Long.MAX_VALUE) : new BlockFile.TempFile(disk, NAME);
+          file.add(ByteBuffer.allocate(Long.BYTES).putLong(0, round));
+          file.finish();
+          file.publish();
           owner.execute(() -> writing = false);
         });
   }

@@ -131,7 +131,7 @@ final class OrderLog {
     this.alone = List.of(context.self());
     this.onSynced = onSynced;
     this.syncedSections = syncedSections;
-    this.commitFile = new CommitFile(context.disk(), loops.owner(), loops.background());
+    this.commitFile = new CommitFile(context.disk(), loops.owner(), loops.background(), context.random().nextLong());
     this.maxUnwrittenBytes = context.tuning().maxOrderBytes() / ORDER_BYTES_PER_UNWRITTEN_BYTE;
     this.entries = new EntryList(firstLayout);
     this.wal =
@@ -241,7 +241,7 @@ final class OrderLog {
   /** Notes outside the log how far it has come: see {@link CommitFile}. */
   void noteCommitted() {
     if (whole && busyRound > commitFile.writtenRound()) {
-      commitFile.write(Math.min(commitRound, syncedRound));
+      commitFile.write(Math.min(commitRound, syncedRound), committedLayout().format());
     }
   }
 

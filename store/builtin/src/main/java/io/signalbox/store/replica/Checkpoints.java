@@ -1,7 +1,9 @@
 package io.signalbox.store.replica;
 
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Release;
 import io.signalbox.store.disk.BlockFile;
+import io.signalbox.store.disk.SpareFile;
 import io.signalbox.store.layout.Layout;
 import io.signalbox.store.layout.Placement;
 import io.signalbox.store.protocol.ByteWriter;
@@ -72,6 +74,9 @@ final class Checkpoints {
   private final Scrubber scrubber;
   private final long[] fileBytes;
 
+  /** Belongs to the files' loop. */
+  private final SpareFile spare;
+
   /** Each block of a checkpoint in turn. */
   private final ByteWriter blocks = new ByteWriter(0);
 
@@ -80,6 +85,7 @@ final class Checkpoints {
   private Optional<GossipView> view = Optional.empty();
   private Optional<PartitionCopy> copy = Optional.empty();
   private boolean busy;
+  private boolean mayHaveSpare;
   private int ticksWithoutDonor;
 
   /** A file from before this round is to be written again. */
@@ -121,6 +127,7 @@ final class Checkpoints {
     this.room = room;
     this.forfeits = forfeits;
     this.scrubber = new Scrubber(context, files);
+    this.spare = new SpareFile(context.disk(), "checkpoint", context.random().nextLong());
     this.fileBytes = new long[context.firstLayout().partitions()];
     scheduleNext();
   }
@@ -232,6 +239,10 @@ final class Checkpoints {
     OptionalInt copiable = missing().filter(partition -> !donors(partition).isEmpty()).findFirst();
     if (copiable.isPresent()) {
       ticksWithoutDonor = 0;
+    }
+    if (mayHaveSpare && room.isTight()) {
+      mayHaveSpare = false;
+      files.execute(spare::discard);
     }
     if (unwanted.isPresent()) {
       delete(unwanted.getAsInt());
@@ -378,6 +389,9 @@ final class Checkpoints {
 
   private void write(int partition) {
     busy = true;
+    boolean recycles = applier.layout().format() >= Release.FORMAT_0_6 && !room.isTight() && !scrubber.isDamaged(partition);
+    long mostBytes = shards.size(partition).dataBytes() + context.tuning().pieceBytes();
+    mayHaveSpare |= recycles;
     shards.snapshot(
         partition,
         0,
@@ -385,8 +399,9 @@ final class Checkpoints {
         source ->
             files.execute(
                 () -> {
+                  String name = PartitionFile.name(partition);
                   BlockFile.TempFile tempFile =
-                      new BlockFile.TempFile(context.disk(), PartitionFile.name(partition));
+                      recycles ? spare.begin(name, mostBytes) : new BlockFile.TempFile(context.disk(), name);
                   writeNextBlock(partition, source.orElseThrow(), tempFile);
                 }));
   }

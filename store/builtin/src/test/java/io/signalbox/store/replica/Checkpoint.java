@@ -4,6 +4,8 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.runtime.Disk;
 import io.signalbox.store.disk.BlockFile;
+import io.signalbox.store.disk.SpareFile;
+import java.nio.ByteBuffer;
 import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.Rounds;
 import java.util.List;
@@ -12,7 +14,7 @@ import java.util.List;
 public final class Checkpoint {
   private Checkpoint() {}
 
-  /** Writes the file of a partition that has one row. */
+  /** Writes the file of a partition that has one row, and a salted file. */
   public static void writeExample(Disk disk) {
     Partition partition = WholeKeys.newPartition();
     WholeKeys.apply(
@@ -21,5 +23,9 @@ public final class Checkpoint {
         Rounds.versionstamp(5, 0));
     PartitionFile file = new PartitionFile(partition, new Position(4, 5), 100);
     BlockFile.write(disk, PartitionFile.name(0), List.of(file.next(), file.next()));
+    BlockFile.TempFile salted = new SpareFile(disk, "checkpoint", 1).begin("salted", 0);
+    salted.add(ByteBuffer.wrap(new byte[] {1, 2}));
+    salted.finish();
+    salted.publish();
   }
 }
