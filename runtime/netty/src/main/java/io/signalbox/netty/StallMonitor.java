@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -56,7 +56,8 @@ final class StallMonitor {
    * @param loops may grow meanwhile
    * @param isWatched goes by a loop's name
    */
-  StallMonitor(List<NettyLoop> loops, Predicate<String> isWatched, Consumer<String> log, long nowNanos) {
+  StallMonitor(
+      List<NettyLoop> loops, Predicate<String> isWatched, Consumer<String> log, long nowNanos) {
     this.isWatched = isWatched;
     this.loops = loops;
     this.log = log;

@@ -15,7 +15,8 @@ class StallMonitorTest {
   private final NettyRuntime runtime = new NettyRuntime();
   private final Loop loop = runtime.newLoop("worker");
   private final List<String> logged = new ArrayList<>();
-  private final StallMonitor monitor = new StallMonitor(List.of((NettyLoop) loop), _ -> true, logged::add, 0);
+  private final StallMonitor monitor =
+      new StallMonitor(List.of((NettyLoop) loop), _ -> true, logged::add, 0);
   private final CompletableFuture<Void> begun = new CompletableFuture<>();
   private final CompletableFuture<Void> released = new CompletableFuture<>();
   private long nowNanos;
@@ -59,7 +60,10 @@ class StallMonitorTest {
     endTask();
     look(5, 100);
 
-    assertThat(logged).singleElement().asString().startsWith("This process did not run for 1500 ms");
+    assertThat(logged)
+        .singleElement()
+        .asString()
+        .startsWith("This process did not run for 1500 ms");
   }
 
   private void look(int times, int millisApart) {
@@ -81,7 +85,7 @@ class StallMonitorTest {
 
   private void endTask() {
     released.complete(null);
-    CompletableFuture.runAsync(() -> {}, loop::execute).join();
+    CompletableFuture.runAsync(() -> {}, loop).join();
     while (((NettyLoop) loop).hasWork()) {
       Thread.onSpinWait();
     }

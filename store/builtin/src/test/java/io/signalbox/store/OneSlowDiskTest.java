@@ -46,6 +46,7 @@ class OneSlowDiskTest {
     story.cluster.simulation.random().nextBytes(value);
     assertThat(story.commit(Transaction.blind(List.of(new Mutation.Set(Story.key(-1), value)))))
         .isInstanceOf(Outcome.Committed.class);
-    assertThat(story.valueAt(story.tryFreshVersion().orElseThrow(), Story.key(-1))).isEqualTo(value);
+    assertThat(story.valueAt(story.tryFreshVersion().orElseThrow(), Story.key(-1)))
+        .isEqualTo(value);
   }
 }

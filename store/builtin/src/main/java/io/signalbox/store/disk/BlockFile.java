@@ -109,7 +109,9 @@ public final class BlockFile {
       append(ByteBuffer.allocate(Integer.BYTES).putInt(0, format));
     }
 
-    /** In an empty or rewound file, which has the draft's name. The file that it replaces gets that. */
+    /**
+     * In an empty or rewound file, which has the draft's name. The file that it replaces gets that.
+     */
     static TempFile salted(Disk disk, String name, String draft, Disk.File file, long random) {
       TempFile tempFile = new TempFile(disk, name, draft, file, SALTED_FORMAT);
       tempFile.append(ByteBuffer.allocate(Long.BYTES).putLong(0, random));
@@ -159,7 +161,8 @@ public final class BlockFile {
 
     private void append(ByteBuffer block) {
       ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-      file.append(header.putInt(block.remaining()).putInt(checksum(block, size() ^ salt)).flip(), block);
+      file.append(
+          header.putInt(block.remaining()).putInt(checksum(block, size() ^ salt)).flip(), block);
     }
   }
 

@@ -14,6 +14,8 @@ public final class SpareFile {
   private final SplittableRandom salts;
 
   /**
+   * Touches no file yet.
+   *
    * @param name what the spare's name begins with
    * @param seed a random number
    */
@@ -24,6 +26,8 @@ public final class SpareFile {
   }
 
   /**
+   * Begins the next file of this name.
+   *
    * @param mostBytes a longer spare is given up, since the new file would waste it
    */
   public BlockFile.TempFile begin(String name, long mostBytes) {

@@ -65,7 +65,9 @@ final class CommitFile {
     background.execute(
         () -> {
           BlockFile.TempFile file =
-              format >= Release.FORMAT_0_6 ? spare.begin(NAME, Long.MAX_VALUE) : new BlockFile.TempFile(disk, NAME);
+              format >= Release.FORMAT_0_6
+                  ? spare.begin(NAME, Long.MAX_VALUE)
+                  : new BlockFile.TempFile(disk, NAME);
           file.add(ByteBuffer.allocate(Long.BYTES).putLong(0, round));
           file.finish();
           file.publish();

@@ -131,7 +131,9 @@ final class OrderLog {
     this.alone = List.of(context.self());
     this.onSynced = onSynced;
     this.syncedSections = syncedSections;
-    this.commitFile = new CommitFile(context.disk(), loops.owner(), loops.background(), context.random().nextLong());
+    this.commitFile =
+        new CommitFile(
+            context.disk(), loops.owner(), loops.background(), context.random().nextLong());
     this.maxUnwrittenBytes = context.tuning().maxOrderBytes() / ORDER_BYTES_PER_UNWRITTEN_BYTE;
     this.entries = new EntryList(firstLayout);
     this.wal =

@@ -389,7 +389,10 @@ final class Checkpoints {
 
   private void write(int partition) {
     busy = true;
-    boolean recycles = applier.layout().format() >= Release.FORMAT_0_6 && !room.isTight() && !scrubber.isDamaged(partition);
+    boolean recycles =
+        applier.layout().format() >= Release.FORMAT_0_6
+            && !room.isTight()
+            && !scrubber.isDamaged(partition);
     long mostBytes = shards.size(partition).dataBytes() + context.tuning().pieceBytes();
     mayHaveSpare |= recycles;
     shards.snapshot(
@@ -401,7 +404,9 @@ final class Checkpoints {
                 () -> {
                   String name = PartitionFile.name(partition);
                   BlockFile.TempFile tempFile =
-                      recycles ? spare.begin(name, mostBytes) : new BlockFile.TempFile(context.disk(), name);
+                      recycles
+                          ? spare.begin(name, mostBytes)
+                          : new BlockFile.TempFile(context.disk(), name);
                   writeNextBlock(partition, source.orElseThrow(), tempFile);
                 }));
   }

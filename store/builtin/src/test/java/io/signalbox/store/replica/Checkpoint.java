@@ -5,9 +5,9 @@ import io.signalbox.contract.Mutation;
 import io.signalbox.runtime.Disk;
 import io.signalbox.store.disk.BlockFile;
 import io.signalbox.store.disk.SpareFile;
-import java.nio.ByteBuffer;
 import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.Rounds;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Lets a test of another package see a checkpoint's bytes. */
