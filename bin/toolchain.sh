@@ -50,13 +50,14 @@ build() (
   trap 'rm -rf "$work" "$jars.$$"' EXIT
   list_sources | tar -cf - --null -T - | tar -xf - -C "$work"
   if ! (cd "$work" && MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" maven --quiet -Pdist \
-    --projects app/cli,testing/chaos,app/importer --also-make -Dmaven.test.skip -Dspotless.skip -Dlint.skip package) >"$work/log" 2>&1 </dev/null; then
+    --projects app/cli,testing/chaos,app/importer,app/s3 --also-make -Dmaven.test.skip -Dspotless.skip -Dlint.skip package) >"$work/log" 2>&1 </dev/null; then
     sed "s|$work/||" "$work/log" >&2
     fail "the build failed."
   fi
   mv "$work/app/cli/target/dist" "$jars.$$"
   mv "$work/testing/chaos/target/dist" "$jars.$$/chaos"
   mv "$work/app/importer/target/dist" "$jars.$$/importer"
+  mv "$work/app/s3/target/dist" "$jars.$$/s3"
   [[ -d $jars ]] || mv "$jars.$$" "$jars"
   # The build before this one stays, for the processes that are still running from it.
   ls -dt dist/build-*[0-9]/ | tail -n +3 | xargs rm -rf

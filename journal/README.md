@@ -681,6 +681,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [A required login](a-required-login.md), as one more hold at the gate
 - [A manual by task](a-manual-by-task.md), and [the figures that the earlier one held](figures-from-the-earlier-manual.md)
 - [Clients find the servers](clients-find-the-servers.md), by `/zookeeper/config` or behind a balancer
+- [Backups in S3](backups-in-s3.md), and what keeps retention from deleting the last good one
 
 ## The bugs of version 0.5
 

@@ -76,6 +76,24 @@ groups:
           summary: "The store of {{ $labels.cluster }} is full, and refuses to grow."
           description: "Delete nodes, or give the store more memory, disk or machines. If 'signalbox status' names the archive's backlog, start the archiver."
 
+      # Both suit a daily backup. Change the 26 hours, which are 93600 s, to fit your schedule.
+      - alert: SignalboxBackupOld
+        expr: max by (cluster) (signalbox_backup_age_seconds) > 93600
+        labels: {severity: warning}
+        annotations:
+          summary: "The newest backup of {{ $labels.cluster }} is {{ $value | humanizeDuration }} old."
+          description: "Read the output of the job that runs 'signalbox backup'."
+
+      - alert: SignalboxNeverBackedUp
+        expr: >-
+          (max by (cluster) (signalbox_backup_age_seconds + signalbox_archive_lag_seconds + signalbox_standby) == bool 0)
+          * max by (cluster) (uptime) / 1000 > 93600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.cluster }} has neither a backup nor an archive."
+          description: "Schedule 'signalbox backup', or start 'signalbox archive'."
+
       - alert: SignalboxArchiveBehind
         expr: max by (cluster) (signalbox_archive_lag_seconds) > 10
         labels: {severity: warning}

@@ -3,6 +3,7 @@ package io.signalbox.system;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Map;
 
 /** Runs {@code bin/signalbox} as a user would. */
 public final class Launcher {
@@ -31,6 +32,14 @@ public final class Launcher {
   /** Runs a command to its end. */
   public static Result run(Object... arguments) {
     return finish(start(arguments));
+  }
+
+  /** The same, with these variables in place of any that would lead S3's client elsewhere. */
+  public static Result runWithOnly(Map<String, String> variables, Object... arguments) {
+    var process = new ProcessBuilder(SCRIPT.toString());
+    process.environment().keySet().removeIf(it -> it.matches("(?i)AWS_.*|.*_proxy"));
+    process.environment().putAll(variables);
+    return finish(start(process, arguments));
   }
 
   /** Waits for a command to end, and gives what has not been read of its output. */

@@ -2,6 +2,7 @@ package io.signalbox.cli.inspect;
 
 import static io.signalbox.server.auth.PasswordCheck.OPERATOR;
 
+import io.signalbox.cli.common.Positive;
 import io.signalbox.cli.common.Table;
 import io.signalbox.server.inspect.SizeSurvey;
 import io.signalbox.server.inspect.Sizes;

@@ -1,11 +1,13 @@
 package io.signalbox.cli.transfer;
 
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.common.Positive;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.contract.Limits;
 import io.signalbox.data.access.BlockingStore;
 import io.signalbox.data.cutover.Move;
 import io.signalbox.data.snapshot.BackupNote;
+import io.signalbox.data.snapshot.BackupReader;
 import io.signalbox.data.snapshot.BackupWriter;
 import io.signalbox.data.snapshot.Inventory;
 import io.signalbox.data.snapshot.Lineage;
@@ -13,7 +15,11 @@ import io.signalbox.data.snapshot.Listeners;
 import io.signalbox.data.snapshot.TakenSeats;
 import io.signalbox.data.snapshot.WatchScan;
 import io.signalbox.data.stream.ArchiverHandover;
+import io.signalbox.runtime.Release;
+import io.signalbox.server.recovery.TransferFailure;
 import io.signalbox.server.schema.cluster.Failover;
+import io.signalbox.server.schema.cluster.StoredFormat;
+import io.signalbox.server.schema.events.BackupChangeLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
@@ -22,26 +28,54 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code signalbox backup}. */
 @Command(
     name = "backup",
+    customSynopsis = {
+      "signalbox backup [OPTIONS] FILE",
+      "       signalbox backup [OPTIONS] [--keep N] FOLDER/",
+      "       signalbox backup (verify | list) [OPTIONS] ADDRESS"
+    },
     description = {
       "Writes every node and session, as of one zxid, to a file. The cluster goes on serving.",
-      "The file is replaced only once the new one is whole. It needs about twice its size free."
+      "The file is replaced only once the new one is whole. It needs about twice its size free.",
+      "In a folder, each backup is named by its time. For s3://BUCKET/KEY it takes AWS_REGION,"
+          + " AWS_ENDPOINT_URL and the credentials as AWS's own command does."
     })
 public final class BackupCommand implements Runnable {
+  @Spec private CommandSpec spec;
   @Mixin private ClusterOptions cluster;
+  @Mixin private WorkDirectory work;
 
-  @Parameters(paramLabel = "FILE", description = "Where the backup goes.")
-  private Path file;
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "0..1",
+      description = "Where the backup goes: a path or s3://BUCKET/KEY. A folder ends with a slash.")
+  private @Nullable String file;
+
+  /**
+   * Bounds a folder's size. It is off because only a site knows how far back it must be able to go.
+   * Give it in a scheduled backup. Nothing was measured. See journal/backups-in-s3.md.
+   */
+  @Option(
+      names = "--keep",
+      paramLabel = "N",
+      converter = Positive.class,
+      description = "Once this backup is stored, delete all but the folder's newest N.")
+  private int kept;
 
   /**
    * Lets one file serve a new store. It is off because that file may be the last copy of a lost
@@ -66,26 +100,15 @@ public final class BackupCommand implements Runnable {
 
   @Override
   public void run() {
-    TransferReport report = new TransferReport();
-    if (Files.exists(file) && !Files.isRegularFile(file)) {
-      throw new CommandFailure("cannot write " + file + ": it is not a file");
+    if (file == null) {
+      throw new ParameterException(spec.commandLine(), "Missing required parameter: 'FILE'");
+    } else if (kept != 0 && !file.endsWith("/")) {
+      throw new ParameterException(
+          spec.commandLine(), "--keep needs a folder, with a slash at its end");
     }
-    if (!Files.isDirectory(file.toAbsolutePath().resolveSibling("."))) {
-      throw new CommandFailure("cannot write " + file + ": its directory does not exist");
-    }
-    try (Target target = new Target(cluster.configuration());
-        Spool spool = new Spool(newFileBeside())) {
-      if (!isPlannedMove) {
-        backUp(target, spool, 0, report);
-        return;
-      } else if (target.watchForServers().getAsBoolean()) {
-        throw new CommandFailure(
-            "a server is running, and the store was left as it is: stop every server first");
-      }
-      Move move = target.stopForMove();
-      move.during(() -> backUp(target, spool, move.id(), report));
-      report.say(
-          "The store is stopped. Restore this with --planned-move, or go back with 'signalbox reopen'");
+    try (BackupAddress address = BackupAddress.open(file, work)) {
+      address.requireWritable();
+      backUp(address, new TransferReport());
     } catch (IOException failure) {
       throw new CommandFailure("cannot write " + file, failure);
     } catch (UncheckedIOException failure) {
@@ -93,7 +116,65 @@ public final class BackupCommand implements Runnable {
     }
   }
 
-  private void backUp(Target target, Spool spool, long move, TransferReport report) {
+  @Command(
+      name = "verify",
+      description =
+          "Reads a whole backup, or a folder's newest, and checks it as a restore would. It needs no cluster.")
+  void verify(
+      @Mixin WorkDirectory scratch,
+      @Parameters(paramLabel = "ADDRESS", description = "As 'backup' takes it.") String text) {
+    try (BackupAddress given = BackupAddress.open(text, scratch)) {
+      BackupAddress backup = given.newest();
+      try {
+        System.out.println(backup + " is sound: " + backup.read(it -> check(it.get())));
+      } catch (TransferFailure failure) {
+        throw new CommandFailure(backup + " cannot be restored: " + failure.getMessage());
+      }
+    }
+  }
+
+  private static String check(BackupReader backup) {
+    Inventory inventory = Inventory.of(backup.zxid(), backup);
+    if (backup.zxid() > Limits.MAX_SKIPPED_VERSIONSTAMP) {
+      throw new TransferFailure("its zxid is too high, so only 'export --backup' can use it");
+    }
+    return inventory
+        + backup
+            .note()
+            .map(it -> ", begun at " + it.begun().truncatedTo(ChronoUnit.SECONDS))
+            .orElse("");
+  }
+
+  @Command(name = "list", description = "Prints a folder's backups, newest first.")
+  void list(
+      @Mixin WorkDirectory scratch,
+      @Parameters(paramLabel = "ADDRESS", description = "A directory, or s3://BUCKET/PREFIX/.")
+          String text) {
+    String slashed = text.isEmpty() || text.endsWith("/") ? text : text + "/";
+    try (BackupAddress folder = BackupAddress.open(slashed, scratch)) {
+      folder.requireSeries().forEach(it -> System.out.println(folder.folder().addressOf(it)));
+    }
+  }
+
+  private void backUp(BackupAddress to, TransferReport report) throws IOException {
+    try (Target target = new Target(cluster.configuration());
+        Spool spool = new Spool(newDraft(to))) {
+      if (!isPlannedMove) {
+        backUp(target, spool, to, 0, report);
+        return;
+      } else if (target.watchForServers().getAsBoolean()) {
+        throw new CommandFailure(
+            "a server is running, and the store was left as it is: stop every server first");
+      }
+      Move move = target.stopForMove();
+      move.during(() -> backUp(target, spool, to, move.id(), report));
+      report.say(
+          "The store is stopped. Restore this with --planned-move, or go back with 'signalbox reopen'");
+    }
+  }
+
+  private void backUp(
+      Target target, Spool spool, BackupAddress to, long move, TransferReport report) {
     BlockingStore store = target.blocking();
     Instant begun = Instant.now();
     BooleanSupplier servers = target.watchForServers();
@@ -122,8 +203,7 @@ public final class BackupCommand implements Runnable {
             BackupNote.ancestryOf(store, Instant.now()),
             target.longestTimeoutMillis(),
             Optional.of(source));
-    new Recovery()
-        .noteBranch(note.timeline(), zxid, file.toAbsolutePath().resolveSibling("."), begun);
+    new Recovery().noteBranch(note.timeline(), zxid, to.folder(), begun);
     if (!sawServers && move == 0) {
       report.say("No server ran. If none is started again, restore this with --planned-move");
     }
@@ -132,9 +212,21 @@ public final class BackupCommand implements Runnable {
         sawServers
             ? Optional.empty()
             : Optional.of(new WatchScan(store)).filter(WatchScan::hasSessions);
-    report.say("Writing " + file);
     try {
-      report.say("Backed up " + write(zxid, loadedZxid, after.move(), note, spool, watches));
+      Replacement replacement = new Replacement(to, begun);
+      report.say("Writing " + replacement.address());
+      Path partial = newDraft(to);
+      partial.toFile().deleteOnExit();
+      Inventory inventory =
+          write(partial, replacement, zxid, loadedZxid, after.move(), note, spool, watches);
+      replacement.putInPlace(partial);
+      report.say("Backed up " + inventory);
+      if (!after.isStopped()) {
+        noteSuccess(store, begun);
+      }
+      if (kept != 0) {
+        replacement.deleteAllBut(kept, report);
+      }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -144,7 +236,24 @@ public final class BackupCommand implements Runnable {
     }
   }
 
+  /** For the servers' metric. The backup is good without it. */
+  private static void noteSuccess(BlockingStore store, Instant begun) {
+    try {
+      store.transact(
+          StoredFormat::check,
+          (format, into) -> {
+            if (format.orElse(0) >= Release.FORMAT_0_6) {
+              BackupChangeLog.noteStored(begun.toEpochMilli(), into);
+            }
+          });
+    } catch (TransferFailure failure) {
+      TransferReport.warn("the servers will not count this backup: " + failure.getMessage());
+    }
+  }
+
   private Inventory write(
+      Path partial,
+      Replacement replacement,
       long zxid,
       long loadedZxid,
       OptionalLong move,
@@ -152,10 +261,7 @@ public final class BackupCommand implements Runnable {
       Spool spool,
       Optional<WatchScan> watches)
       throws IOException {
-    Path partial = newFileBeside();
-    partial.toFile().deleteOnExit();
     Inventory inventory = new Inventory(zxid);
-    Replacement replacement = new Replacement(file);
     Optional<Lineage> lineage = force ? Optional.empty() : replacement.readEarlier();
     if (lineage.filter(it -> move.stream().anyMatch(it::isOfMove)).isPresent()) {
       throw replacement.refusal("it is for the planned move that has stopped this store");
@@ -173,19 +279,17 @@ public final class BackupCommand implements Runnable {
       Optional<String> objection =
           lineage.flatMap(it -> it.objection(note.timeline(), zxid, loadedZxid));
       if (objection.isPresent()) {
-        throw replacement.refusal(
-            objection.get() + ". Name another file, or replace it with --force");
+        throw replacement.objection(objection.get());
       }
       writer.finish();
       out.force(true);
     }
-    replacement.putInPlace(partial);
     return inventory;
   }
 
   /** Only its owner can read it, as is right for sessions' passwords. */
-  private Path newFileBeside() throws IOException {
-    return Files.createTempFile(
-        file.toAbsolutePath().getParent(), file.getFileName() + ".", ".partial");
+  private static Path newDraft(BackupAddress to) throws IOException {
+    String name = to.isSeries() ? "signalbox" : to.name();
+    return Files.createTempFile(to.folder().draftDirectory(), name + ".", ".partial");
   }
 }

@@ -2,15 +2,12 @@ package io.signalbox.cli.transfer;
 
 import static java.util.stream.Collectors.joining;
 
-import io.signalbox.cli.common.PrivateFiles;
 import io.signalbox.data.cutover.LastRestore;
 import io.signalbox.data.cutover.Notes;
 import io.signalbox.data.cutover.Plan;
 import io.signalbox.server.recovery.CounterJump;
 import io.signalbox.server.schema.cluster.Timeline;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -28,7 +25,8 @@ import java.util.stream.Stream;
  * @param directory the backup's or the archive's. A promotion has none.
  * @param isNamed false for a backup that names no tree
  */
-public record NoteFiles(Path account, Path machine, Optional<Path> directory, boolean isNamed)
+public record NoteFiles(
+    Path account, Path machine, Optional<BackupFolder> directory, boolean isNamed)
     implements Notes {
   static final String FILE = ".signalbox-last-restore";
 
@@ -61,11 +59,18 @@ public record NoteFiles(Path account, Path machine, Optional<Path> directory, bo
     }
   }
 
+  private record NoteFile(BackupFolder folder, String name) {
+    @Override
+    public String toString() {
+      return folder.addressOf(name);
+    }
+  }
+
   public static NoteFiles usual() {
     return new NoteFiles(accountsFolder(), MachineNotes.USUAL_FOLDER, Optional.empty(), true);
   }
 
-  NoteFiles beside(Path backups, boolean namesItsTree) {
+  NoteFiles beside(BackupFolder backups, boolean namesItsTree) {
     return new NoteFiles(account, machine, Optional.of(backups), namesItsTree);
   }
 
@@ -91,16 +96,10 @@ public record NoteFiles(Path account, Path machine, Optional<Path> directory, bo
     if (shared.read().stream().noneMatch(note::isOfTheSameBranch)) {
       shared.leave(note);
     }
-    for (Path file : filesOf(tree)) {
-      List<Entry> earlier = read(file);
-      if (earlier.stream().map(Entry::note).anyMatch(note::isOfTheSameBranch)) {
-        continue;
-      }
-      Stream<Entry> entries =
-          Stream.concat(Stream.of(new Entry(note, labelOf(tree))), earlier.stream());
+    var entry = new Entry(note, labelOf(tree));
+    for (NoteFile file : filesOf(tree)) {
       try {
-        Files.createDirectories(file.resolveSibling("."));
-        PrivateFiles.write(file, entries.limit(MAX_NOTES).map(Entry::text).collect(joining()));
+        file.folder.updateText(file.name, text -> adding(entry, text, file));
       } catch (IOException _) {
         TransferReport.warn(
             "cannot write %s, so a later restore's sequential names may lie below this one's"
@@ -109,10 +108,20 @@ public record NoteFiles(Path account, Path machine, Optional<Path> directory, bo
     }
   }
 
-  private List<Path> filesOf(Timeline tree) {
+  private static String adding(Entry entry, String text, NoteFile file) {
+    List<Entry> earlier = parse(text, file);
+    return earlier.stream().map(Entry::note).anyMatch(entry.note::isOfTheSameBranch)
+        ? text
+        : Stream.concat(Stream.of(entry), earlier.stream())
+            .limit(MAX_NOTES)
+            .map(Entry::text)
+            .collect(joining());
+  }
+
+  private List<NoteFile> filesOf(Timeline tree) {
     return Stream.concat(
-            directory.map(it -> it.resolve(FILE)).stream(),
-            Stream.of(account.resolve(nameOf(tree))))
+            directory.map(it -> new NoteFile(it, FILE)).stream(),
+            Stream.of(new NoteFile(new LocalFolder(account), nameOf(tree))))
         .toList();
   }
 
@@ -132,24 +141,31 @@ public record NoteFiles(Path account, Path machine, Optional<Path> directory, bo
         .resolve("signalbox", "restores");
   }
 
-  private static List<Entry> read(Path file) {
+  private static List<Entry> read(NoteFile file) {
     try {
-      return Files.readAllLines(file).stream()
+      return parse(file.folder.readText(file.name), file);
+    } catch (IOException _) {
+      return unreadable(file);
+    }
+  }
+
+  private static List<Entry> parse(String text, NoteFile file) {
+    try {
+      return text.lines()
           .map(String::strip)
           .filter(line -> !line.isEmpty())
           .gather(Gatherers.windowFixed(LINES))
           .map(Entry::parse)
           .toList();
-    } catch (NoSuchFileException _) {
-      return List.of();
-    } catch (IOException
-        | DateTimeException
-        | NumberFormatException
-        | IndexOutOfBoundsException _) {
-      TransferReport.warn(
-          "cannot read %s, so sequential names may lie below those of the last restore"
-              .formatted(file));
-      return List.of();
+    } catch (DateTimeException | NumberFormatException | IndexOutOfBoundsException _) {
+      return unreadable(file);
     }
+  }
+
+  private static List<Entry> unreadable(NoteFile file) {
+    TransferReport.warn(
+        "cannot read %s, so sequential names may lie below those of the last restore"
+            .formatted(file));
+    return List.of();
   }
 }

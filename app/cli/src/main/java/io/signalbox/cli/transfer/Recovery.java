@@ -78,8 +78,12 @@ public final class Recovery {
   /** It reads the backup to its end. */
   public Plan plan(
       BackupReader backup, Path itsDirectory, Configuration configuration, Instant now) {
+    return plan(backup, new LocalFolder(itsDirectory), configuration, now);
+  }
+
+  Plan plan(BackupReader backup, BackupFolder itsFolder, Configuration configuration, Instant now) {
     return options(configuration)
-        .plan(backup, notes.beside(itsDirectory, backup.note().isPresent()), now);
+        .plan(backup, notes.beside(itsFolder, backup.note().isPresent()), now);
   }
 
   /** For a copy without sessions. */
@@ -91,14 +95,15 @@ public final class Recovery {
       Configuration configuration,
       Instant now) {
     var use = new RestoreOptions.Use(lastWrite, Duration.ZERO);
-    return options(configuration).plan(zxid, note, use, notes.beside(itsDirectory, true), now);
+    return options(configuration)
+        .plan(zxid, note, use, notes.beside(new LocalFolder(itsDirectory), true), now);
   }
 
   /**
    * Tells the restores of a directory's older backups of a branch that began elsewhere, or by
    * force-rejoin.
    */
-  void noteBranch(Timeline branch, long zxid, Path directory, Instant now) {
+  void noteBranch(Timeline branch, long zxid, BackupFolder directory, Instant now) {
     if (branch.branch() > 0) {
       notes.beside(directory, true).leave(LastRestore.of(branch, zxid, now), branch);
     }

@@ -61,9 +61,14 @@ public final class RestoreCommand implements Runnable {
   @Mixin private ClusterOptions cluster;
   @Mixin private Recovery recovery;
   @Mixin private SubtreeRestore subtree;
+  @Mixin private WorkDirectory work;
 
-  @Parameters(paramLabel = "FILE", arity = "0..1", description = "What 'signalbox backup' wrote.")
-  private @Nullable Path file;
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "0..1",
+      description =
+          "What 'signalbox backup' wrote, as a path or as s3://BUCKET/KEY. With a slash at the end, the newest in that folder.")
+  private @Nullable String file;
 
   @Option(names = "--archive", paramLabel = "DIR", description = "What 'signalbox archive' writes.")
   private @Nullable Path archive;
@@ -104,18 +109,14 @@ public final class RestoreCommand implements Runnable {
         !subtree.hasPath() || !recovery.isPlannedMove(), "--planned-move does not go with --path");
 
     TransferReport report = new TransferReport();
-    if (file instanceof Path backup && subtree.hasPath()) {
-      var _ =
-          BackupFile.read(
-              backup,
-              it -> {
-                subtree.run(it.get(), cluster.configuration(), report);
-                return true;
-              });
-      return;
-    } else if (file instanceof Path backup) {
-      report.say(
-          "Restored and verified " + BackupFile.read(backup, it -> fill(backup, it, report)));
+    if (file != null) {
+      try (BackupAddress given = BackupAddress.open(file, work)) {
+        BackupAddress backup = given.newest();
+        if (given.isSeries()) {
+          report.say("The newest backup is " + backup);
+        }
+        restoreFrom(backup, report);
+      }
       return;
     }
     OpenArchive open = new OpenArchive(requireNonNull(archive), report);
@@ -127,11 +128,23 @@ public final class RestoreCommand implements Runnable {
     }
   }
 
-  private Inventory fill(Path from, Supplier<BackupReader> backup, TransferReport report) {
+  private void restoreFrom(BackupAddress backup, TransferReport report) {
+    if (subtree.hasPath()) {
+      var _ =
+          backup.read(
+              it -> {
+                subtree.run(it.get(), cluster.configuration(), report);
+                return true;
+              });
+    } else {
+      report.say("Restored and verified " + backup.read(it -> fill(backup, it, report)));
+    }
+  }
+
+  private Inventory fill(BackupAddress from, Supplier<BackupReader> backup, TransferReport report) {
     report.say("Checking " + from);
-    Path directory = from.toAbsolutePath().resolveSibling(".").normalize();
     Instant now = Instant.now();
-    Plan plan = recovery.plan(backup.get(), directory, cluster.configuration(), now);
+    Plan plan = recovery.plan(backup.get(), from.folder(), cluster.configuration(), now);
     BackupReader head = backup.get();
     Optional<Iterable<Row>> watchRows =
         head.hasWatchRows() ? Optional.of(() -> backup.get().watchRows()) : Optional.empty();

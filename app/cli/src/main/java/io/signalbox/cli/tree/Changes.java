@@ -3,9 +3,9 @@ package io.signalbox.cli.tree;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.common.Positive;
 import io.signalbox.cli.common.Table;
 import io.signalbox.cli.config.Configuration;
-import io.signalbox.cli.inspect.Positive;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.cli.transfer.Operator;
 import io.signalbox.cli.transfer.TransferReport;

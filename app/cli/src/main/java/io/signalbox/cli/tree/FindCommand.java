@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.signalbox.cli.archive.Spans;
-import io.signalbox.cli.inspect.Positive;
+import io.signalbox.cli.common.Positive;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.data.tree.TreeSource.Found;
 import io.signalbox.data.tree.Walk;

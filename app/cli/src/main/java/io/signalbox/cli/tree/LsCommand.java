@@ -1,7 +1,7 @@
 package io.signalbox.cli.tree;
 
 import io.signalbox.cli.common.CommandFailure;
-import io.signalbox.cli.inspect.Positive;
+import io.signalbox.cli.common.Positive;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.data.tree.TreeSource;
 import io.signalbox.server.schema.keys.Paths;

@@ -210,7 +210,8 @@ class RecoveryTest {
     Timeline rejoined =
         before.timeline().forked(ZXID, Timeline.Cause.LOSS, 1L << 50, 4_600_000, NOW);
 
-    new Recovery(directory, directory).noteBranch(rejoined, 1L << 51, directory, NOW);
+    new Recovery(directory, directory)
+        .noteBranch(rejoined, 1L << 51, new LocalFolder(directory), NOW);
 
     assertThat(counterJump(before).counterMargin()).isEqualTo(5_600_000);
   }

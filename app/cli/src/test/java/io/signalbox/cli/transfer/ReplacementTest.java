@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,13 +18,15 @@ class ReplacementTest {
   @ValueSource(booleans = {false, true})
   void aBackupThatWasHeldUpLeavesOneThatFinishedMeanwhile(boolean hadFile) throws IOException {
     Path file = directory.resolve("backup");
+    var address = new BackupAddress(new LocalFolder(directory), "backup");
     if (hadFile) {
       Files.writeString(file, "oldest");
     }
-    Replacement heldUp = new Replacement(file);
+    Replacement heldUp = new Replacement(address, Instant.EPOCH);
     Path earlier = Files.writeString(directory.resolve("first"), "earlier");
 
-    new Replacement(file).putInPlace(Files.writeString(directory.resolve("second"), "later"));
+    new Replacement(address, Instant.EPOCH)
+        .putInPlace(Files.writeString(directory.resolve("second"), "later"));
 
     assertThatThrownBy(() -> heldUp.putInPlace(earlier)).hasMessageContaining("meanwhile");
     assertThat(file).hasContent("later");

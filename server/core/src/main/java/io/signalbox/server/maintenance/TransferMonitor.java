@@ -1,5 +1,6 @@
 package io.signalbox.server.maintenance;
 
+import io.micrometer.core.instrument.Gauge;
 import io.signalbox.server.clock.StoreClock;
 import io.signalbox.server.jobs.PeriodicJob;
 import io.signalbox.server.jobs.Poll;
@@ -30,7 +31,7 @@ public final class TransferMonitor implements PeriodicJob {
   private record Observation(
       long version,
       boolean locked,
-      long backupLease,
+      BackupChangeLog.Signs backups,
       Optional<StandbyTable.State> standby,
       boolean isEmbargoOver,
       Registrar.Finding registration) {}
@@ -42,6 +43,7 @@ public final class TransferMonitor implements PeriodicJob {
   private final Registrar registrar;
   private long ticks;
   private boolean locked;
+  private volatile long lastBackupMillis;
 
   public TransferMonitor(StoreContext context, StoreClock clock, InstantSource wallClock) {
     this.stream = new StreamMonitor(context, wallClock);
@@ -50,6 +52,14 @@ public final class TransferMonitor implements PeriodicJob {
     this.clock = clock;
     this.registrar = new Registrar(context, wallClock);
     clock.extendHorizon(BackupChangeLog.MAX_SILENCE.toNanos());
+    Gauge.builder("signalbox.backup.age", () -> backupAgeMillis(wallClock) / 1e3)
+        .description("How long ago this cluster's newest backup was begun, or 0 if it has had none")
+        .baseUnit("seconds")
+        .register(context.meters());
+  }
+
+  private long backupAgeMillis(InstantSource wallClock) {
+    return lastBackupMillis == 0 ? 0 : Math.max(1, wallClock.millis() - lastBackupMillis);
   }
 
   @Override
@@ -74,13 +84,14 @@ public final class TransferMonitor implements PeriodicJob {
     return new Observation(
         view.version(),
         !importLock.admitsClients(context.settings().migration().awaitImport()),
-        view.get(context.tables().changeLog().lease()),
+        view.get(context.tables().changeLog().signs()),
         importLock.isLocked() ? StandbyTable.state(view) : Optional.empty(),
         context.tail().hasEmbargo() && Failover.isEmbargoOver(view),
         registrar.look(view));
   }
 
   private void act(Observation observation) {
+    lastBackupMillis = observation.backups.storedMillis();
     stream.noteOwnState(observation.standby);
     registrar.act(observation.registration, !observation.locked);
     if (observation.isEmbargoOver) {
@@ -100,8 +111,8 @@ public final class TransferMonitor implements PeriodicJob {
       LOG.info("The store is loaded, and clients are admitted");
     }
     locked = observation.locked;
-    if (observation.backupLease != 0
-        && clock.nanosSince(observation.backupLease) >= BackupChangeLog.MAX_SILENCE.toNanos()) {
+    if (observation.backups.lease() != 0
+        && clock.nanosSince(observation.backups.lease()) >= BackupChangeLog.MAX_SILENCE.toNanos()) {
       LOG.warn("Giving up on a backup that has fallen silent");
       context.commitOnce(observation.version, into -> context.tables().changeLog().stop(into));
     }

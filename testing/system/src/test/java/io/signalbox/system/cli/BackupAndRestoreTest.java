@@ -290,6 +290,7 @@ class BackupAndRestoreTest {
             new ProcessBuilder("bash", "-c", "kill " + signal + " " + process.pid())
                 .start()
                 .waitFor())
+        .as(() -> process.isAlive() ? signal : "it had ended: " + Launcher.finish(process))
         .isZero();
   }
 

@@ -145,7 +145,7 @@ class ReleaseTest {
       jars = files.map(file -> file.getFileName().toString()).toList();
     }
     assertThat(jars)
-        .noneMatch(name -> name.matches("(junit|assertj|jqwik|zookeeper-\\d).*"))
+        .noneMatch(name -> name.matches("(junit|assertj|jqwik|zookeeper-\\d|s3-|aws-|sdk-).*"))
         .filteredOn(name -> name.startsWith("signalbox-"))
         .map(name -> name.replaceAll("^signalbox-|-\\d.*", ""))
         .containsExactlyInAnyOrder(

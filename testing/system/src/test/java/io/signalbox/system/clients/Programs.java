@@ -27,7 +27,7 @@ public final class Programs {
 
   /** Skips the test unless the program is on the PATH, or where it has been installed for tests. */
   public static Path find(String name) {
-    String folders = System.getenv("PATH") + ":/usr/sbin:target/conda/bin";
+    String folders = System.getenv("PATH") + ":/usr/sbin:target/minio/bin";
     Optional<Path> found =
         Stream.of(folders.split(":"))
             .map(it -> Path.of(it, name))

@@ -79,6 +79,37 @@ public final class BackupChangeLog {
   }
 
   /**
+   * What a server watches of backups. Each is zero if there is none.
+   *
+   * @param lease as {@link BackupChangeLog#lease}
+   * @param storedMillis when the last backup began that was stored whole
+   */
+  public record Signs(long lease, long storedMillis) {}
+
+  public RangeRead<Signs> signs() {
+    return new RangeRead<>(
+        Keyspace.through(Keyspace.backupLease(), Keyspace.item(Keyspace.lastBackup())),
+        2,
+        rows -> {
+          long lease = 0;
+          long storedMillis = 0;
+          for (Row row : rows) {
+            if (row.key().equals(Keyspace.lastBackup())) {
+              storedMillis = ByteBuffer.wrap(row.value()).getLong();
+            } else {
+              lease = versionstamps.get(ByteBuffer.wrap(row.value()));
+            }
+          }
+          return new Signs(lease, storedMillis);
+        });
+  }
+
+  public static void noteStored(long begunMillis, TransactionBuilder into) {
+    byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(begunMillis).array();
+    into.add(new Mutation.Set(Keyspace.lastBackup(), value));
+  }
+
+  /**
    * Whether the markers of the {@link PersistentWatchRegistry#log} say that a backup is running.
    */
   public boolean isRunning(List<Row> markers) {

@@ -115,6 +115,7 @@ import java.util.Arrays;
  *                 i               the limit of its primary's archiver
  * b               a               the backup that is running               BackupChangeLog
  *       lease     a               vs of its last sign of life
+ *                 b               when the last one began that was stored
  * B     stripe    a vs number     nodes and sessions that changed
  * S               a               how far the archiver has come            ChangeStream
  *       standby   a               the same for the standby
@@ -448,6 +449,10 @@ public final class Keyspace {
 
   public static Key backupLease() {
     return key('b', "lease", MEMBER);
+  }
+
+  public static Key lastBackup() {
+    return key('b', "lease", 'b');
   }
 
   public static Key changeLog(int stripe) {

@@ -1,4 +1,4 @@
-package io.signalbox.cli.inspect;
+package io.signalbox.cli.common;
 
 import picocli.CommandLine;
 
