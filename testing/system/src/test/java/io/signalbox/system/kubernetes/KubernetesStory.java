@@ -1,8 +1,12 @@
 package io.signalbox.system.kubernetes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.system.Eventually;
+import io.signalbox.netty.TlsFiles;
+import io.signalbox.system.clients.Programs;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,9 +43,15 @@ final class KubernetesStory {
     }
   }
 
+  /** Takes a directory, the unpacked release, and for the story of the options MinIO. */
   public static void main(String[] arguments) {
     try {
-      new KubernetesStory(Path.of(arguments[0]), Path.of(arguments[1])).tell();
+      var story = new KubernetesStory(Path.of(arguments[0]), Path.of(arguments[1]));
+      if (arguments[2].isEmpty()) {
+        story.tell();
+      } else {
+        story.tellOfOptions(Path.of(arguments[2]));
+      }
       Runtime.getRuntime().halt(0);
     } catch (Exception | AssertionError failure) {
       fail(failure);
@@ -55,7 +65,7 @@ final class KubernetesStory {
   }
 
   private void tell() throws Exception {
-    install();
+    installWithDefaults();
     String servers =
         IntStream.range(0, 3)
             .mapToObj("signalbox-server-%d.signalbox-server.zk.svc.cluster.local:2181"::formatted)
@@ -82,17 +92,96 @@ final class KubernetesStory {
         name, (System.nanoTime() - startNanos) / 1_000_000_000, load.takeLongestGap().toMillis());
   }
 
-  private void install() throws Exception {
+  /** Five copies, no zones, the operator's own certificates, TLS for clients, and a backup. */
+  private void tellOfOptions(Path minio) throws Exception {
+    Path own = site.directory().resolve("certificates");
+    Path launcher = site.release().resolve("bin/signalbox");
+    Tools.run(launcher, "certificates", "--dir", own, "--host=signalbox-client", "--client=ann");
+    Path users =
+        Files.writeString(
+            own.resolve("jaas.conf"),
+            "Server { org.apache.zookeeper.server.auth.DigestLoginModule required user_ann=\"x\"; };");
+    createNamespace();
+    createSecret("nodes", "--from-file=" + own.resolve("cluster"));
+    createSecret("clients", "--from-file=" + own.resolve("server"));
+    createSecret("users", "--from-file=" + users);
+    createSecret("keys", "--from-env-file=" + startObjectStore(minio));
+    install(
+        "--set=store.replicas=5,store.copies=5,zones.label=,tls.source=secret,tls.secret=nodes",
+        "--set=server.tlsSecret=clients,server.authSecret=users,monitoring.dashboard=true",
+        "--set=backup.url=s3://backups/zk,backup.credentialsSecret=keys,backup.keep=1",
+        "--set=backup.schedule=0 0 29 2 *");
+    awaitWhole(5);
+    assertThat(status()).contains("any two nodes");
+    String server = kubelet.worker("signalbox-server-0").sandbox.address;
+    var sockets = TlsFiles.read(own.resolve("client-ann")).blockingSockets();
+    try (Socket socket = sockets.createSocket(server, 2181)) {
+      socket.getOutputStream().write("ruok".getBytes(UTF_8));
+      assertThat(socket.getInputStream().readNBytes(4)).asString(UTF_8).isEqualTo("imok");
+    }
+    for (String job : List.of("first", "second")) {
+      plane.kubectl("-n", "zk", "create", "job", job, "--from=cronjob/signalbox-backup");
+      plane.kubectl("-n", "zk", "wait", "--for=condition=complete", "--timeout=90s", "job/" + job);
+    }
+    assertThat(site.directory().resolve("objects/backups/zk").toFile().list())
+        .filteredOn(it -> !it.startsWith("."))
+        .hasSize(1);
+  }
+
+  /** Gives a file with the variables that lead to it, and nowhere else. */
+  private Path startObjectStore(Path minio) throws Exception {
+    Path objects = site.directory().resolve("objects");
+    Files.createDirectories(objects.resolve("backups"));
+    String address = ControlPlane.HOST + ":9000";
+    Programs.command(
+            "env",
+            "-i",
+            "HOME=" + site.directory(),
+            "MINIO_ROOT_USER=signalbox",
+            "MINIO_ROOT_PASSWORD=a-test-password",
+            "MINIO_BROWSER=off",
+            "MINIO_UPDATE=off",
+            minio,
+            "server",
+            "--address=" + address,
+            objects)
+        .redirectOutput(site.logOf("minio").toFile())
+        .start();
+    return Files.write(
+        site.directory().resolve("keys"),
+        List.of(
+            "AWS_ENDPOINT_URL=http://" + address,
+            "AWS_REGION=us-east-1",
+            "AWS_ACCESS_KEY_ID=signalbox",
+            "AWS_SECRET_ACCESS_KEY=a-test-password",
+            "AWS_EC2_METADATA_DISABLED=true"));
+  }
+
+  private void createNamespace() {
     plane.kubectl("create", "namespace", "zk");
     plane.kubectl("label", "namespace", "zk", "pod-security.kubernetes.io/enforce=restricted");
+  }
+
+  private void createSecret(String name, String source) {
+    plane.kubectl("-n", "zk", "create", "secret", "generic", name, source);
+  }
+
+  private void install(String... options) {
+    List<String> all = new ArrayList<>(List.of(options));
+    all.addAll(
+        List.of(
+            "--wait",
+            "--set=image.repository=signalbox",
+            "--set=store.javaOptions=-Xmx900m -XX:TieredStopAtLevel=1",
+            "--set=server.javaOptions=-Xmx600m -XX:TieredStopAtLevel=1",
+            "--set-json=settings={\"server.loops\": 2, \"store.shard-loops\": 2}"));
+    helm("install", all.toArray(String[]::new));
+  }
+
+  private void installWithDefaults() throws Exception {
+    createNamespace();
     long startNanos = System.nanoTime();
-    helm(
-        "install",
-        "--wait",
-        "--set=image.repository=signalbox",
-        "--set=store.javaOptions=-Xmx900m -XX:TieredStopAtLevel=1",
-        "--set=server.javaOptions=-Xmx600m -XX:TieredStopAtLevel=1",
-        "--set-json=settings={\"server.loops\": 2, \"store.shard-loops\": 2}");
+    install();
     System.out.printf("install: %d s%n", (System.nanoTime() - startNanos) / 1_000_000_000);
     awaitWhole(3);
     assertThat(status()).contains("any one node", "can survive the loss of any one zone");

@@ -15,9 +15,20 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("nightly")
 @Timeout(value = 1800, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class KubernetesTest {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
   @Test
-  void theChartKeepsTheStoreServing(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
-      throws Exception {
+  void theChartKeepsTheStoreServing() throws Exception {
+    tell("");
+  }
+
+  @Test
+  void itsOptionsWorkAndItTakesBackups() throws Exception {
+    tell(Programs.find("minio").toAbsolutePath().toString());
+  }
+
+  private void tell(String minio) throws Exception {
     Programs.need("kubernetes-helm", Tools.program("helm").toString());
     Programs.need("kubernetes-server", Tools.program("kube-apiserver").toString());
     assumeTrue(System.getProperty("user.name").equals("root"), "needs root, for its namespaces");
@@ -44,7 +55,8 @@ class KubernetesTest {
                 System.getProperty("java.class.path"),
                 KubernetesStory.class.getName(),
                 directory,
-                tarball.replaceFirst("\\.tar\\.gz$", ""))
+                tarball.replaceFirst("\\.tar\\.gz$", ""),
+minio)
             .start();
     try {
       story.inputReader().lines().forEach(System.out::println);
