@@ -678,6 +678,8 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [ClickHouse Keeper's requests](clickhouse-keepers-requests.md), and [listing with a cursor](listing-with-a-cursor.md)
 - [Subscribers beside their node](subscribers-beside-their-node.md), and what each of a write's queries and conflicts is for
 - [What an event writes](what-an-event-writes.md), and why its body is still stored twice
+- [Rolling a cluster](rolling-a-cluster.md): whether a node may stop, and how a client moves only once
+- [A chart without a controller](a-chart-without-a-controller.md), whose pods hold themselves
 - [A required login](a-required-login.md), as one more hold at the gate
 - [A manual by task](a-manual-by-task.md), and [the figures that the earlier one held](figures-from-the-earlier-manual.md)
 - [Clients find the servers](clients-find-the-servers.md), by `/zookeeper/config` or behind a balancer

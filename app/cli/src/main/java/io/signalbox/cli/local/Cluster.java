@@ -158,9 +158,13 @@ final class Cluster {
   }
 
   LocalNode nodeOnPort(int port) {
-    return nodes.stream()
-        .filter(node -> node.address().port() == port)
+    return plan.slots().stream()
+        .filter(
+            it ->
+                plan.address(it).port() == port
+                    || (it.hasServer() && plan.clientAddress(it).port() == port))
         .findFirst()
+        .map(it -> node(it.name()))
         .orElseThrow(() -> new CommandFailure("'local' has started no node on port " + port));
   }
 

@@ -92,12 +92,20 @@ public final class Roll {
       int number = notes.restarted().size() + 1;
       System.out.printf("[%d/%d] Restarting %s.%n", number, number - 1 + notes.left().size(), node);
       if (!(options.allowsOutage && isNeverSpare(node))) {
-        await("to be free to stop", node, () -> lookout.objectionToStopping(node));
+        await("to be free to stop", node, () -> objectionTo(node));
       }
+      List<Server> before =
+          node.isStore() ? lookout.servers().map(Look::servers).orElse(List.of()) : List.of();
       notes = notes.withNext(node).writtenTo(file);
       restart(node, node.isStore() ? watchStoreNode(node) : watchServer(node, notes.restarted()));
       notes = notes.withRestarted(node).writtenTo(file);
       awaitReturn(node);
+      for (Server server : before) {
+        if (wasRestartedWith(node, server)) {
+          moved += server.sessions();
+          notes = notes.withRestarted(new Node(false, server.name())).writtenTo(file);
+        }
+      }
     }
     try {
       Files.deleteIfExists(file);
@@ -165,11 +173,43 @@ public final class Roll {
         .orElse(left.getFirst());
   }
 
+  /** A server may share its process with a store node, and from here only the host shows that. */
+  private Optional<String> objectionTo(Node node) {
+    Optional<String> own = lookout.objectionToStopping(node);
+    if (node.isStore() || own.isPresent()) {
+      return own;
+    }
+    Optional<StoreStatus> store = lookout.store().filter(it -> it.view().isPresent());
+    if (store.isEmpty() || hasOneCopy(store.get())) {
+      return Optional.empty();
+    }
+    return nodesOf(store.get()).stream()
+        .filter(it -> it.host().equals(node.host()))
+        .flatMap(it -> store.get().objectionToStopping(Address.parse(it.address())).stream())
+        .findFirst()
+        .map("a store node on its machine may not, since "::concat);
+  }
+
+  /** Waits for it if it is down, whatever the cause, or the next step might take another. */
+  private boolean wasRestartedWith(Node storeNode, Server before) {
+    Node server = new Node(false, before.name());
+    if (!lookout.hasEnded(before.member())) {
+      return false;
+    }
+    awaitReturn(server);
+    if (!server.host().equals(storeNode.host()) || !lookout.hasEnded(before.member())) {
+      return false;
+    }
+    System.out.printf("      That has also restarted %s.%n", server);
+    return true;
+  }
+
+  private static boolean hasOneCopy(StoreStatus store) {
+    return store.view().orElseThrow().layout().fewestCopies() < 3;
+  }
+
   private String verdictOn(Node node) {
-    return lookout
-        .objectionToStopping(node)
-        .map("It may not stop now: %s."::formatted)
-        .orElse("It may stop now.");
+    return objectionTo(node).map("It may not stop now: %s."::formatted).orElse("It may stop now.");
   }
 
   private void refuseIfNeverSpare(Node node) {
@@ -182,7 +222,7 @@ public final class Roll {
 
   private boolean isNeverSpare(Node node) {
     if (node.isStore()) {
-      return lookout.knownStore().orElseThrow().view().orElseThrow().layout().fewestCopies() < 3;
+      return hasOneCopy(lookout.knownStore().orElseThrow());
     }
     Look look = lookout.knownServers();
     return look.servers().size() == 1 && look.objectionToStopping(node.address()).isPresent();

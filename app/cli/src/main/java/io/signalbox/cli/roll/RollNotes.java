@@ -58,7 +58,7 @@ record RollNotes(String job, String begun, List<Node> left, List<Node> restarted
         job,
         begun,
         left.stream().filter(it -> !it.equals(node)).toList(),
-        Stream.concat(restarted.stream(), Stream.of(node)).toList());
+        Stream.concat(restarted.stream(), Stream.of(node)).distinct().toList());
   }
 
   /** The same, with only these nodes left, unless they have been restarted. */

@@ -99,6 +99,20 @@ class RollTest {
     }
   }
 
+  @Test
+  void aServerThatSharesAStoreNodesProcessIsRestartedOnce() throws Exception {
+    try (LocalCluster cluster = LocalCluster.up(directory, 3, 0, "--combined")) {
+      assertThat(cluster.local("roll").orThrow())
+          .contains("That has also restarted the server", "Restarted 6 nodes")
+          .doesNotContain("Restarting the server");
+
+      cluster.stop("store-3");
+      assertThat(cluster.local("roll", "--only=server", "--wait-seconds=2").output())
+          .contains("a store node on its machine may not")
+          .doesNotContain("Restarted");
+    }
+  }
+
   private Launcher.Result mayStop(String node) {
     return Launcher.run("may-stop", "--dir", directory, node);
   }

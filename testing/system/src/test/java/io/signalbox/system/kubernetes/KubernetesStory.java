@@ -3,8 +3,8 @@ package io.signalbox.system.kubernetes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.signalbox.system.Eventually;
 import io.signalbox.netty.TlsFiles;
+import io.signalbox.system.Eventually;
 import io.signalbox.system.clients.Programs;
 import java.net.Socket;
 import java.nio.file.Files;

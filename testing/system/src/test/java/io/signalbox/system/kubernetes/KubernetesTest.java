@@ -56,7 +56,7 @@ class KubernetesTest {
                 KubernetesStory.class.getName(),
                 directory,
                 tarball.replaceFirst("\\.tar\\.gz$", ""),
-minio)
+                minio)
             .start();
     try {
       story.inputReader().lines().forEach(System.out::println);
