@@ -69,6 +69,8 @@ final class Trial {
         worst = Math.max(worst, measureReaders(number, run.substring(READERS.length()).strip()));
       } else if (Survey.is(run)) {
         worst = Math.max(worst, survey(number, Options.wordsOf(run)));
+      } else if (Options.wordsOf(run).getFirst().equals("commands")) {
+        worst = Math.max(worst, timeCommands(Options.wordsOf(run)));
       } else if (run.equals("backup")) {
         worst = Math.max(worst, backUp());
       } else {
@@ -129,6 +131,13 @@ final class Trial {
       Figures.read(result).forEach(figures -> summary.add(figures.line()));
     }
     return status;
+  }
+
+  private int timeCommands(List<String> run) throws IOException {
+    if (!(cluster instanceof SignalboxCluster signalbox)) {
+      throw new Failure("The run 'commands' is only for Signalbox.");
+    }
+    return new Commands(signalbox, dir, summary).run(run.subList(1, run.size()));
   }
 
   private int measureReaders(int number, String run) throws IOException {
