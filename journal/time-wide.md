@@ -18,8 +18,8 @@ Two things were mended: what TLS costs, and pipelines of large reads.
 
 ## How
 
-[The driver](time-wide.java) uses the stock Java client 3.9.6 and Curator 5.9.0. It checks data, versions, counts, that each event comes, and that a lock has one holder. No answer was wrong.
-A workload is a name, the number of clients, and up to two numbers that the driver explains: mostly the bytes of a value and the depth of a pipeline. [A script](time-wide.sh) starts three store nodes and three servers, or three of ZooKeeper 3.9.6.
+The driver, which has since become [the benchmark's survey](../testing/bench/README.md#the-survey), uses the stock Java client 3.9.6 and Curator 5.9.0. It checks data, versions, counts, that each event comes, and that a lock has one holder. No answer was wrong.
+A workload is a name, the number of clients, and up to two numbers that the driver explains: mostly the bytes of a value and the depth of a pipeline. A script, which is now part of `bin/measure`, starts three store nodes and three servers, or three of ZooKeeper 3.9.6.
 
     SIGNALBOX_JAVA_OPTS='-Xms2g -Xmx2g -XX:+AlwaysPreTouch' journal/time-wide.sh "$PWD" /var/tmp/wide 12100 warm:32:20 get:8:100 pset:4:100:1000 lock:32:1
     TLS=1 SASL=1 journal/time-wide.sh zookeeper /var/tmp/wide 12100 warm:32:20 get:8:100

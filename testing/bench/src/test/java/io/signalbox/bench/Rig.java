@@ -3,6 +3,7 @@ package io.signalbox.bench;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import io.signalbox.bench.survey.SurveyCommand;
 import io.signalbox.netty.NettyRuntime;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
@@ -100,6 +101,13 @@ final class Rig implements AutoCloseable {
   }
 
   private static Result run(String arguments, Address address, StringWriter output) {
+    if (arguments.startsWith("survey ")) {
+      return new Result(
+          new CommandLine(new SurveyCommand())
+              .setOut(new PrintWriter(output))
+              .execute((arguments.replace("survey", "--connect " + address)).split(" ")),
+          output.toString());
+    }
     String threads = arguments.contains("--threads") ? "" : " --threads 2";
     int status =
         new CommandLine(new BenchCommand())
