@@ -28,6 +28,9 @@ final class Changes {
   /** Of each kind, unless it is a dry run. */
   private static final int MAX_LISTED = 20;
 
+  /** Deciding and encoding the transactions is over half of a copy's work. */
+  private static final int MAX_WRITERS = 3;
+
   @Mixin private ClusterOptions cluster;
 
   @Option(names = "--dry-run", description = "List all that would be done, and change nothing.")
@@ -97,6 +100,10 @@ final class Changes {
                 }
                 counter.add();
               });
+      int writers = Math.min(MAX_WRITERS, Runtime.getRuntime().availableProcessors() / 2);
+      for (int more = 1; more < writers; more++) {
+        editor.writeThrough(tree.storeOnNewLoop());
+      }
       try {
         work.accept(editor);
       } catch (TransferFailure | CommandFailure | FormatMismatch failure) {

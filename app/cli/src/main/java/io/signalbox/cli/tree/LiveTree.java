@@ -68,6 +68,10 @@ final class LiveTree implements AutoCloseable {
     return target.blocking();
   }
 
+  BlockingStore storeOnNewLoop() {
+    return target.blockingOnNewLoop("transfer");
+  }
+
   TreeSource source(boolean withData) {
     return new StoreTree(store(), withData);
   }

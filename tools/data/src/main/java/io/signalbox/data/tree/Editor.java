@@ -88,12 +88,15 @@ public final class Editor {
     }
   }
 
+  /** A loop on which transactions are decided and encoded. */
+  private record Writer(BlockingStore store, ToolTransactions transactions) {}
+
   private final BlockingStore store;
   private final Run run;
   private final InstantSource clock;
   private final Consumer<String> news;
   private final BiConsumer<String, Result> listener;
-  private final ToolTransactions transactions;
+  private final Deque<Writer> writers = new ArrayDeque<>();
   private final QuotaForecast forecast;
   private final Deque<CompletableFuture<Attempt>> underWay = new ArrayDeque<>();
   private final Map<Result, Long> counts = new EnumMap<>(Result.class);
@@ -116,14 +119,19 @@ public final class Editor {
     this.run = run;
     this.clock = clock;
     this.listener = listener;
-    // As a client's, its deletions can be undone from an archive.
-    var author = new Author(Author.Kind.CLIENT, run.id, run.user, run.host);
-    this.transactions = new ToolTransactions(store.newQuotaCache(), author);
+    writeThrough(store);
     this.forecast = new QuotaForecast(store);
     this.dueNanos = store.nowNanos();
     if (store.look(StreamState::in).format() == 0) {
       throw new TransferFailure("this store is new: start a server on it first");
     }
+  }
+
+  /** Gives it one more handle on the same store, whose loop then takes its turn with the others. */
+  public void writeThrough(BlockingStore handle) {
+    // As a client's, its deletions can be undone from an archive.
+    var author = new Author(Author.Kind.CLIENT, run.id, run.user, run.host);
+    writers.add(new Writer(handle, new ToolTransactions(handle.newQuotaCache(), author)));
   }
 
   public long count(Result result) {
@@ -379,7 +387,10 @@ public final class Editor {
     long nowMillis = clock.millis();
     StoreRoom found = room;
     boolean shareAll = failures >= FAILURES_BEFORE_SHARING;
-    return store
+    Writer writer = writers.remove();
+    writers.add(writer);
+    return writer
+        .store
         .beginToLook(
             view -> {
               if (order != null && Order.isRecorded(order.id(), view)) {
@@ -387,7 +398,7 @@ public final class Editor {
                     new ToolTransactions.Decision(new TransactionBuilder(), List.of(ifRecorded));
                 return new Seen(view.version(), done);
               }
-              var decision = transactions.decide(edits, nowMillis, found, shareAll, view);
+              var decision = writer.transactions.decide(edits, nowMillis, found, shareAll, view);
               if (order != null && decision != null && decision.transaction().changesItems()) {
                 order.record(view, decision.transaction());
               }
@@ -410,7 +421,8 @@ public final class Editor {
               } else if (run.isDry || !txn.changesItems()) {
                 return CompletableFuture.completedFuture(ending.apply(null));
               }
-              return store
+              return writer
+                  .store
                   .<Outcome>begin(
                       (to, done) -> txn.send(txn.toTransaction(seen.version, 1), to, null, done))
                   .thenApply(ending);
