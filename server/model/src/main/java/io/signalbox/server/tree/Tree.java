@@ -1,5 +1,6 @@
 package io.signalbox.server.tree;
 
+import io.signalbox.contract.Row;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.cluster.VersionSkips;
@@ -87,7 +88,9 @@ public abstract sealed class Tree implements Read.Source permits TreeTransaction
   public final void copyBigData(String path, Node node, byte[] to, int at) {
     int length = node.content().length();
     if (Nodes.isBig(length)) {
-      NodeRows.copyChunks(view().get(NodeRows.chunks(path, length)), length, to, at);
+      List<Row> chunks = new ArrayList<>();
+      NodeRows.chunks(path, length).forEach(piece -> chunks.addAll(view().get(piece)));
+      NodeRows.copyChunks(chunks, length, to, at);
     } else {
       unabridged(path).copyData(to, at);
     }
@@ -95,11 +98,11 @@ public abstract sealed class Tree implements Read.Source permits TreeTransaction
 
   /** Asks ahead of need for data that are not at hand. */
   final void wantData(String path, Node.Content content) {
-    view()
-        .want(
-            Nodes.isBig(content.length())
-                ? NodeRows.chunks(path, content.length())
-                : tables().nodes().node(path));
+    if (Nodes.isBig(content.length())) {
+      NodeRows.chunks(path, content.length()).forEach(view()::want);
+    } else {
+      view().want(tables().nodes().node(path));
+    }
   }
 
   private Node.Content unabridged(String path) {

@@ -12,10 +12,14 @@ import io.signalbox.server.schema.keys.Keyspace;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.keys.RangeRead;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The rows that a client's read scans, and how their bytes go straight into its reply. */
 public final class NodeRows {
+  /** The built-in store ends a page after so many, and the next would take another trip. */
+  private static final int CHUNKS_A_PAGE = 3;
+
   private NodeRows() {}
 
   /** A node, perhaps with the chunks of big data. */
@@ -43,11 +47,16 @@ public final class NodeRows {
     return new RangeRead<>(ofChildren(path), RangeRead.ALL, rows -> rows);
   }
 
-  /** The chunks of big data of this length, undecoded. */
-  public static RangeRead<List<Row>> chunks(String path, int length) {
+  /** The chunks of big data of this length, undecoded, in pieces that one trip can all bring. */
+  public static List<RangeRead<List<Row>>> chunks(String path, int length) {
     Key prefix = Keyspace.node(path, Keyspace.CHUNK);
-    Range all = new Range(Chunks.key(prefix, 0), Chunks.key(prefix, Chunks.count(length)));
-    return new RangeRead<>(all, Chunks.count(length), rows -> rows);
+    List<RangeRead<List<Row>>> pieces = new ArrayList<>();
+    for (int first = 0; first < Chunks.count(length); first += CHUNKS_A_PAGE) {
+      int end = Math.min(first + CHUNKS_A_PAGE, Chunks.count(length));
+      Range range = new Range(Chunks.key(prefix, first), Chunks.key(prefix, end));
+      pieces.add(new RangeRead<>(range, end - first, rows -> rows));
+    }
+    return pieces;
   }
 
   /** Copies big data. Chunks past their length were left by a set that raced with a longer one. */
