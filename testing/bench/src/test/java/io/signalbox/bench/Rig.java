@@ -105,7 +105,7 @@ final class Rig implements AutoCloseable {
       return new Result(
           new CommandLine(new SurveyCommand())
               .setOut(new PrintWriter(output))
-              .execute((arguments.replace("survey", "--connect " + address)).split(" ")),
+              .execute(arguments.replace("survey", "--connect " + address).split(" ")),
           output.toString());
     }
     String threads = arguments.contains("--threads") ? "" : " --threads 2";

@@ -195,18 +195,34 @@ public final class Router {
     return route;
   }
 
-  /** Only a batch that accesses one node in one way tells which node the routing key belongs to. */
+  /**
+   * Only a batch that accesses one node in one way tells all that there is to know of it. Any other
+   * teaches the routes of the sequential creates in its first call, which is how a multi appends to
+   * a log.
+   */
   void remember(List<NodeAccess> accesses, Route found) {
-    if (accesses.isEmpty() || accesses.getFirst().path().length() > MAX_KNOWN_PATH_CHARS) {
+    if (accesses.isEmpty()) {
       return;
     }
     NodeAccess.Kind kind = accesses.getFirst().kind();
-    if (accesses.size() > 1 && !accesses.stream().map(NodeAccess::kind).allMatch(kind::equals)) {
+    if (accesses.size() == 1 || accesses.stream().map(NodeAccess::kind).allMatch(kind::equals)) {
+      remember(kind, found);
       return;
     }
+    for (int i = 0; i < accesses.size() && accesses.get(i).call() == 0; i++) {
+      NodeAccess access = accesses.get(i);
+      if (access.role() == NodeAccess.Role.NUMBERS_CHILD && !(found instanceof Route.Colocated)) {
+        boolean isItsOwn = found instanceof Route.OfNode(String key) && key.equals(access.path());
+        remember(access.kind(), isItsOwn ? found : Route.ANYWHERE);
+      }
+    }
+  }
+
+  private void remember(NodeAccess.Kind kind, Route found) {
     if (!(found instanceof Route.Owned owned)) {
       knownRoutes.remove(kind);
-    } else if (!owned.equals(knownRoutes.get(kind))) {
+    } else if (kind.path().length() <= MAX_KNOWN_PATH_CHARS
+        && !owned.equals(knownRoutes.get(kind))) {
       knownRoutes.put(kind, owned);
       if (knownRoutes.size() > MAX_KNOWN_ROUTES) {
         knownRoutes.pollFirstEntry();
