@@ -13,7 +13,7 @@ Every fix had added a clause, and earlier rounds had kept the pages short by com
 | Keep every condition in the guides, in plain sentences. | Not tried. Each riddle that we spelt out grew, so the manual would have too. |
 | **Ask of each fact who acts on it.** | Chosen. What an operator or an application's author acts on stays, in plain sentences. Mechanisms and test methods go beside their code, and past runs [to the journal](figures-from-the-earlier-manual.md). |
 
-Less was deleted than the totals suggest. About 26,000 words now lie beside the code, mostly in their old wording, and have not been rewritten.
+The guides came to 28,300 words by `wc -w`, with the generated pages and ARCHITECTURE.md, before that day's new features. Less was deleted than that suggests. About 26,000 words now lie beside the code, mostly in their old wording, and have not been rewritten.
 
 The guarantees were the exception to the rule. Nobody acts on most of their exceptions, but a promise is only as good as its list is complete, so all of them stayed.
 
