@@ -50,6 +50,14 @@ public final class SessionWatches implements HeldWatches {
   private final FeedReader feedReader;
   private final long lastZxidSeen;
 
+  /**
+   * The last that was added, found or offered a change. An event, the read that follows it and that
+   * read's answer all look for the same, and each would miss the cache three times in the map.
+   */
+  private @Nullable LocalSubscription recent;
+
+  private int recentHash;
+
   /** The number of the queue that has its undelivered changes, if there are any. */
   private int queue = ChangeQueues.NONE;
 
@@ -121,7 +129,20 @@ public final class SessionWatches implements HeldWatches {
   }
 
   public @Nullable LocalSubscription find(Watch watch) {
-    return byWatch.get(watch);
+    if (recentHash == watch.hashCode() && recent != null && recent.watch.equals(watch)) {
+      return recent;
+    }
+    LocalSubscription local = byWatch.get(watch);
+    if (local != null) {
+      expect(local, watch);
+    }
+    return local;
+  }
+
+  /** The watch equals its own, which may be cold. */
+  void expect(LocalSubscription local, Watch watch) {
+    recent = local;
+    recentHash = watch.hashCode();
   }
 
   private void setState(LocalSubscription local, State state) {
@@ -136,6 +157,7 @@ public final class SessionWatches implements HeldWatches {
   void close() {
     all().forEach(feedReader::stopListening);
     byWatch.clear();
+    recent = null;
     withheldAtList.clear();
     heldCount = 0;
     unlistedCount = 0;
@@ -195,6 +217,7 @@ public final class SessionWatches implements HeldWatches {
   private LocalSubscription add(Watch watch) {
     LocalSubscription local = new LocalSubscription(watcher, watch);
     byWatch.put(watch, local);
+    expect(local, watch);
     pathChars += watch.path().length();
     hasHadPersistent |= watch.isPersistent();
     return local;
@@ -270,6 +293,7 @@ public final class SessionWatches implements HeldWatches {
       if (find(watch) instanceof LocalSubscription local && local.isUnused()) {
         dropped.add(watch);
         byWatch.remove(watch);
+        recent = null;
         withheldAtList.remove(local);
         pathChars -= watch.path().length();
         feedReader.stopListening(local);
