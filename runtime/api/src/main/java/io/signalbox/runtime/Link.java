@@ -173,6 +173,17 @@ public interface Link {
       onFrame(ByteBuffer.wrap(Arrays.copyOfRange(bytes, offset, offset + length)));
     }
 
+    /**
+     * A frame is about to come. This reads a little of each object that it will need, so that the
+     * processor fetches those of many links side by side, and changes nothing. The result means
+     * nothing, but keeps the compiler from dropping the reads.
+     *
+     * @param isDeep false for its own fields, and then true for what they refer to
+     */
+    default long prefetch(boolean isDeep) {
+      return 0;
+    }
+
     /** The link was not writable, and now is. */
     default void onWritable() {}
 

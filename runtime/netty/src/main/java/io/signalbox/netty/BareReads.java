@@ -31,6 +31,9 @@ final class BareReads implements IoHandler {
   private final List<Handle> ready = new ArrayList<>();
   private @Nullable NettyLink registering;
 
+  @SuppressWarnings("unused") // Without it, the compiler would drop the reads.
+  private long prefetched;
+
   BareReads(IoHandler netty) {
     this.netty = netty;
   }
@@ -58,13 +61,32 @@ final class BareReads implements IoHandler {
   @Override
   public int run(IoHandlerContext context) {
     int sockets = netty.run(context);
-    for (Handle handle : ready) {
+    for (int i = 0; i < ready.size(); i++) {
+      if (i % LinkOutput.PREFETCHED_AT_ONCE == 0) {
+        prefetch(i, Math.min(ready.size(), i + LinkOutput.PREFETCHED_AT_ONCE));
+      }
+      Handle handle = ready.get(i);
       if (!handle.link.readBare() && requireNonNull(handle.registration).isValid()) {
         handle.channel.handle(handle.registration, INPUT);
       }
     }
     ready.clear();
     return sockets;
+  }
+
+  /** Each pass follows one more reference, so that no miss in it waits for another. */
+  private void prefetch(int from, int to) {
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += ready.get(i).link.prefetch();
+    }
+    for (int i = from; i < to; i++) {
+      sum += ready.get(i).link.prefetchSocket() + ready.get(i).link.prefetchReceiver(false);
+    }
+    for (int i = from; i < to; i++) {
+      sum += ready.get(i).link.prefetchReceiver(true);
+    }
+    prefetched = sum;
   }
 
   @Override
@@ -99,7 +121,7 @@ final class BareReads implements IoHandler {
 
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
-      if (((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN) && link.mayReadBare()) {
+      if (((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN)) {
         ready.add(this);
       } else {
         channel.handle(registration, event);

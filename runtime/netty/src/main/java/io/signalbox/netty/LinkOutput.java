@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A socket that fails says so to the other half.
 abstract sealed class LinkOutput implements Link permits NettyLink {
+  /** Enough to overlap their misses, and so few that the last is still in the cache in its turn. */
+  static final int PREFETCHED_AT_ONCE = 32;
+
   final NettyLoop loop;
 
   /** Null until it has been adopted, which an outgoing link may have to wait for. */
@@ -118,6 +121,19 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
   final void dropUnsent() {
     runBytes = 0;
     queued = null;
+  }
+
+  /** As {@link Receiver#prefetch}, for its own fields. See journal/waiting-for-memory.md. */
+  long prefetch() {
+    return unsentBytes;
+  }
+
+  final long prefetchSocket() {
+    return bare == null ? 0 : bare.intValue();
+  }
+
+  final long prefetchReceiver(boolean isDeep) {
+    return receiver == null ? 0 : receiver.prefetch(isDeep);
   }
 
   @Override

@@ -257,6 +257,11 @@ final class NettyLink extends LinkOutput {
     return Tls.certifiedName(socket());
   }
 
+  @Override
+  long prefetch() {
+    return super.prefetch() + unfinishedBytes + (translator == null ? 0 : 1);
+  }
+
   /** Whether it can be read past Netty: it is between frames, and nothing holds it back. */
   boolean mayReadBare() {
     return bare != null

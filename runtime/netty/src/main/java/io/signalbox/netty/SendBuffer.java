@@ -29,6 +29,9 @@ final class SendBuffer {
   private final Runnable sendAll = this::sendAll;
   private int end;
 
+  @SuppressWarnings("unused") // Without it, the compiler would drop the reads.
+  private long prefetched;
+
   SendBuffer(Executor loop) {
     this.loop = loop;
   }
@@ -79,9 +82,24 @@ final class SendBuffer {
   private void sendAll() {
     // A link that has room again may be given more at once, and then joins the end of the list.
     for (int i = 0; i < senders.size(); i++) {
+      if (i % LinkOutput.PREFETCHED_AT_ONCE == 0) {
+        prefetch(i, Math.min(senders.size(), i + LinkOutput.PREFETCHED_AT_ONCE));
+      }
       senders.get(i).sendRun();
     }
     senders.clear();
     end = 0;
+  }
+
+  /** No miss could overlap another across a system call. */
+  private void prefetch(int from, int to) {
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += senders.get(i).prefetch();
+    }
+    for (int i = from; i < to; i++) {
+      sum += senders.get(i).prefetchSocket();
+    }
+    prefetched = sum;
   }
 }

@@ -91,6 +91,22 @@ public abstract class Connection extends Gate implements Link.Receiver, ServingC
     handler = session;
   }
 
+  /** Fields lie in the order of their classes, so these are in different lines of the cache. */
+  @Override
+  public final long prefetch(boolean isDeep) {
+    if (!isDeep) {
+      return (isAccountClosed() ? 0 : sentBytes())
+          + callCount()
+          + receivedFrames
+          + (handler == null ? 0 : 1);
+    }
+    Lease lease = lease();
+    return lease.dateNanos()
+        + lease.heardNanos()
+        + lease.processedNanos()
+        + (handler == null ? 0 : handler.version());
+  }
+
   @Override
   public final void onFrame(ByteBuffer frame) {
     onLentFrame(frame.array(), frame.arrayOffset() + frame.position(), frame.remaining());
