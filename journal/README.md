@@ -474,6 +474,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [The results of version 0.4](results-of-version-0.4.md): each goal beside its figure
 - [What makes the tail](what-makes-the-tail.md), and why no thread is pinned
 - [Cores of their own for the relays](cores-for-relays.md), which led to cores for each server and to short time slices
+- [A server waits for memory, and for TCP](waiting-for-memory.md): a ledger, switches that show one microsecond, and three small gains
 - [Timing many kinds of work](time-wide.md), beside 0.3 and ZooKeeper; TLS goes past Netty, and large nodes are read once
 - [Raising a tree of 0.2 when it is opened](raising-an-old-tree.md)
 - [One receipt for a transaction](one-receipt-for-a-transaction.md), and what else a write asks of the store; [one read for a turn](one-read-for-a-turn.md), and which writes are slow
