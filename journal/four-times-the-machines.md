@@ -59,3 +59,7 @@ All fifteen store nodes lost power at 300,000 writes a second, and with it what 
 
 That was past the 12 s after which clients hang up, so all 120,000 reconnected at once, with 1.4 million watches. The servers took another 20 s to be back at the offered rate, and after 75 s the backlog had not yet gone.
 **65 clients gave their sessions up** for want of an answer within 24 s. Two nodes whose cores were being stolen replayed for 35 and 55 s, and the store served without them.
+
+## The second question: fewer packets
+
+A server sends to every store node at least every 4 ms, even while an answer takes ten times as long. Would a gap that grows with the answers' time win back what the tunnels take? Only machines whose packets are dear can tell. So both sizes run again, with and without [that change](four-times-the-machines-wider-gap.patch), in turn on the same machines.
