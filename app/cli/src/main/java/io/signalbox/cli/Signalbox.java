@@ -12,6 +12,7 @@ import io.signalbox.cli.inspect.DuCommand;
 import io.signalbox.cli.inspect.ForgetCommand;
 import io.signalbox.cli.inspect.InspectCommand;
 import io.signalbox.cli.inspect.RebalanceCommand;
+import io.signalbox.cli.inspect.SlowCommand;
 import io.signalbox.cli.inspect.TopCommand;
 import io.signalbox.cli.inspect.UpgradeCommand;
 import io.signalbox.cli.local.LocalCommand;
@@ -86,6 +87,7 @@ public final class Signalbox {
           UpgradeCommand.class,
           InspectCommand.class,
           TopCommand.class,
+          SlowCommand.class,
           DuCommand.class,
           TreeCommand.class,
           AddressesCommand.class,

@@ -214,6 +214,7 @@ public final class Server {
     server.admin =
         new ServerAdmin(
             keeping.loop(),
+            peering.network,
             self,
             timekeeper,
             loadMonitor,
@@ -259,6 +260,7 @@ public final class Server {
   }
 
   private void announce(ClusterView clusterView) {
+    admin().noteTick(clusterView.members());
     for (int i = 0; i < routers.size(); i++) {
       Router router = routers.get(i);
       Admission admission = admissions.get(i);

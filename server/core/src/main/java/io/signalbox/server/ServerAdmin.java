@@ -1,7 +1,10 @@
 package io.signalbox.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Room;
 import io.signalbox.server.balance.LoadMonitor;
 import io.signalbox.server.expiry.Timekeeper;
@@ -22,7 +25,13 @@ import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.report.TreeSizeEstimator;
 import io.signalbox.server.schema.keys.Watch;
 import io.signalbox.server.schema.sessions.ServerMember;
+import io.signalbox.server.slow.Sample;
+import io.signalbox.server.slow.SlowLog;
+import io.signalbox.server.slow.SlowQuery;
+import io.signalbox.server.slow.SlowRequest;
+import io.signalbox.server.write.PeerPing;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +40,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers an operator's questions about a running server, and drains it. Any thread may call. The
@@ -53,6 +63,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
   private static final Duration REST_A_CONNECTION = Duration.ofNanos(20_000);
 
   private final Loop loop;
+  private final Network network;
   private final Timekeeper timekeeper;
   private final LoadMonitor loadMonitor;
   private final RosterKeeper roster;
@@ -72,11 +83,14 @@ public final class ServerAdmin implements PeerPort.Reporter {
   private final long startedNanos;
   private final List<Consumer<ClientStats>> awaitingCensus = new ArrayList<>();
   private boolean isInCensus;
+  private @Nullable SlowLog slowLog;
+  private volatile List<ServerMember> members = List.of();
   private volatile String name;
   private volatile String version = "unknown";
 
   ServerAdmin(
       Loop loop,
+      Network network,
       ServerMember self,
       Timekeeper timekeeper,
       LoadMonitor loadMonitor,
@@ -91,6 +105,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
     this.admissions = admissions;
     admissions.forEach(it -> it.follow(detour));
     this.loop = loop;
+    this.network = network;
     this.timekeeper = timekeeper;
     this.loadMonitor = loadMonitor;
     this.roster = roster;
@@ -113,6 +128,50 @@ public final class ServerAdmin implements PeerPort.Reporter {
   /** Has the server keep the others told of the room at its port for clients. */
   public void publishRoom(Supplier<Room> ofPort) {
     loop.execute(() -> room.follow(ofPort));
+  }
+
+  /** Has the server keep a {@link SlowLog}, which stays empty until it has a threshold. */
+  public void keepSlowLog(
+      InstantSource wallClock, SlowLog.Examiner examiner, Consumer<SlowRequest> lines) {
+    loop.execute(
+        () ->
+            slowLog =
+                new SlowLog(
+                    loop,
+                    wallClock,
+                    examiner,
+                    () -> PeerPing.time(loop, network, otherServers()),
+                    lines));
+  }
+
+  /** Zero turns that log off. */
+  public void setSlowThreshold(Duration threshold) {
+    loop.execute(
+        () -> {
+          SlowLog log = requireNonNull(slowLog, "it keeps no slow log");
+          log.setThreshold(threshold);
+          Consumer<List<Sample>> toLog = samples -> loop.execute(() -> log.add(samples));
+          registries.forEach(
+              each -> each.loop().execute(() -> each.slowRequests().reportTo(toLog, threshold)));
+        });
+  }
+
+  /** On the loop that keeps time. */
+  void noteTick(List<ServerMember> ticking) {
+    members = ticking;
+    if (slowLog != null) {
+      slowLog.noteTick();
+    }
+  }
+
+  /** As of the last tick. Any thread may ask. */
+  public List<ServerMember> otherServers() {
+    return members.stream().filter(it -> it.id() != self.id()).toList();
+  }
+
+  @Override
+  public void slowRequests(SlowQuery query, Consumer<SlowQuery.Answer> done) {
+    loop.execute(() -> done.accept(slowLog == null ? SlowQuery.Answer.OFF : slowLog.answer(query)));
   }
 
   public ServerMember self() {

@@ -1,5 +1,6 @@
 package io.signalbox.store;
 
+import io.signalbox.contract.NodeSpeed;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
@@ -11,17 +12,21 @@ import io.signalbox.store.layout.Planner;
 import io.signalbox.store.protocol.Capacities;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Message;
+import io.signalbox.store.protocol.Report;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +39,7 @@ public final class StoreOperator {
   private static final Logger LOG = LoggerFactory.getLogger(StoreOperator.class);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final long PROMPT_MICROS = 10_000;
   private static final int MAX_STATUS_BYTES = 1 << 20;
 
   private final Loop loop;
@@ -59,6 +65,37 @@ public final class StoreOperator {
 
   public void status(Consumer<StoreStatus> done) {
     new Asking(this, new Message.AskStatus(), done).begin();
+  }
+
+  /**
+   * Tells how quick each node is that answers. If one is slow to, all are asked again and the
+   * quicker answers count, so that one busy moment does not pass for a slow link.
+   */
+  public void examine(Consumer<List<NodeSpeed>> done) {
+    Map<Address, Long> answerMicros = new HashMap<>();
+    examine(
+        answerMicros,
+        first -> {
+          if (first.stream().allMatch(it -> it.answerMicros() < PROMPT_MICROS)) {
+            done.accept(first);
+          } else {
+            examine(answerMicros, done);
+          }
+        });
+  }
+
+  private void examine(Map<Address, Long> answerMicros, Consumer<List<NodeSpeed>> done) {
+    List<NodeSpeed> nodes = new ArrayList<>();
+    Asking asking = new Asking(this, new Message.AskStatus(), _ -> done.accept(nodes));
+    asking.timer =
+        (report, micros) ->
+            nodes.add(
+                new NodeSpeed(
+                    report.self().address().toString(),
+                    Math.max(report.order().syncMicros(), report.data().syncMicros()),
+                    answerMicros.merge(report.self().address(), micros, Math::min),
+                    report.roundTripMicros()));
+    asking.begin();
   }
 
   /**
@@ -114,6 +151,9 @@ public final class StoreOperator {
     /** Those that neither answered in time nor refused. */
     private final Set<Address> unheard = new HashSet<>();
 
+    /** Hears how many microseconds each node took to answer, once however many names it has. */
+    private ObjLongConsumer<Report> timer = (_, _) -> {};
+
     Asking(StoreOperator operator, Message.FromOperator request, Consumer<StoreStatus> done) {
       this.operator = operator;
       this.request = request;
@@ -129,6 +169,7 @@ public final class StoreOperator {
         return;
       }
       open.add(address);
+      long askedNanos = operator.loop.nowNanos();
       Link.Receiver receiver =
           new Link.Receiver() {
             @Override
@@ -139,7 +180,7 @@ public final class StoreOperator {
                           Release.CURRENT
                               .objectionTo("the store at " + address, it.format())
                               .ifPresent(LOG::warn),
-                      () -> onAnswer(frame));
+                      () -> onAnswer(frame, askedNanos));
             }
 
             @Override
@@ -171,12 +212,15 @@ public final class StoreOperator {
           });
     }
 
-    private void onAnswer(ByteBuffer frame) {
+    private void onAnswer(ByteBuffer frame, long askedNanos) {
       try {
         Message message = Message.CODEC.decode(frame);
         if (message instanceof Message.Capacity capacity) {
           capacities.add(capacity);
         } else if (message instanceof Message.Status status) {
+          if (answers.stream().noneMatch(it -> it.report().self().equals(status.report().self()))) {
+            timer.accept(status.report(), (operator.loop.nowNanos() - askedNanos) / 1000);
+          }
           answers.add(status);
           status.layout().stream()
               .flatMap(layout -> layout.members().stream())

@@ -23,6 +23,7 @@ import io.signalbox.server.rules.Rule;
 import io.signalbox.server.rules.Rules;
 import io.signalbox.server.schema.cluster.RuleTable;
 import io.signalbox.server.schema.keys.TransactionBuilder;
+import io.signalbox.server.slow.SlowLog;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.time.Instant;
@@ -236,6 +237,8 @@ final class CostScenes {
             ServerSettings.DEFAULTS,
             () -> Instant.ofEpochMilli(rig.now().toMillis()),
             rig.meters);
+    server.admin().keepSlowLog(() -> Instant.EPOCH, SlowLog.Examiner.NONE, _ -> {});
+    server.admin().setSlowThreshold(Duration.ofMillis(100));
     host.listen(address, Call.MAX_FRAME_BYTES, server.clientAcceptors());
   }
 }

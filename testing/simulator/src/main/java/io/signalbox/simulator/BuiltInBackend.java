@@ -98,7 +98,11 @@ final class BuiltInBackend implements Backend {
   }
 
   StoreOperator operator() {
-    return new StoreOperator(operatorLoop, world.network().host("operator"), CLUSTER, seeds());
+    return operatorAt("operator");
+  }
+
+  StoreOperator operatorAt(String host) {
+    return new StoreOperator(operatorLoop, world.network().host(host), CLUSTER, seeds());
   }
 
   /** Starts a node with an empty disk at a new address. Half are told of only one other node. */

@@ -36,6 +36,9 @@ final class ServerMachine extends Machine {
   /** The least that a commit of its expirer takes. */
   Duration cleanupTime = Duration.ZERO;
 
+  /** As it was last started. */
+  Server server;
+
   private Backend backend;
   private final Seams seams;
   private final MeterRegistry meters;
@@ -80,7 +83,7 @@ final class ServerMachine extends Machine {
             InterceptedNetwork.tapping(network(), this::repeat),
             new Address(name, PEER_PORT),
             name);
-    Server server =
+    server =
         Server.start(
             serving,
             owning,

@@ -1,5 +1,6 @@
 package io.signalbox.cli.config;
 
+import java.time.Duration;
 import java.util.List;
 
 /** The settings for looking at a node: its log, its HTTP port and the four-letter words. */
@@ -48,6 +49,14 @@ public final class MonitoringSettings {
           Values.oneOf("error", "warn", "info", "debug"),
           "info",
           "How much a node logs: error, warn, info or debug.");
+
+  public static final Setting<Duration> SLOW_REQUEST =
+      Setting.reloadable(
+          "log.slow-request",
+          Values::duration,
+          "100ms",
+          "A read or write that takes this long in a server is logged with its cause, and listed by"
+              + " 'signalbox slow'. 0ms turns that off.");
 
   private MonitoringSettings() {}
 }

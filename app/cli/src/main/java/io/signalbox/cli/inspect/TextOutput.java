@@ -257,7 +257,7 @@ public final class TextOutput {
     return count + " " + thing + (count == 1 ? "" : "s");
   }
 
-  private static String word(Enum<?> constant) {
+  static String word(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 

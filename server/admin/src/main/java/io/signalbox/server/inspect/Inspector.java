@@ -24,6 +24,7 @@ import io.signalbox.server.schema.keys.Watch;
 import io.signalbox.server.schema.nodes.Ids;
 import io.signalbox.server.schema.sessions.ServerMember;
 import io.signalbox.server.schema.sessions.SessionState;
+import io.signalbox.server.slow.SlowQuery;
 import io.signalbox.server.tree.LockOrder;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -136,6 +137,30 @@ public final class Inspector {
             new SessionQuery(sessions.keySet(), List.of(), false))
         .thenCompose(
             replies -> look(viewer, tree -> describeBusy(tree, sessions, locate(replies))));
+  }
+
+  /**
+   * It is answered even without the store, by the servers that were last known.
+   *
+   * @param skipped how many of the query's answers to leave out, for a later page
+   */
+  public CompletableFuture<Slowest> slowest(Credentials viewer, SlowQuery query, int skipped) {
+    boolean isSuper = viewer.isSuper();
+    return lookups
+        .read(RollCall.Listed::in)
+        .thenCompose(
+            listed -> servers.askForSlow(listed.members(), query).thenApply(listed::withTheMissing))
+        .thenCompose(
+            all ->
+                look(viewer, tree -> Slowest.of(query, skipped, all, isSuper, Optional.of(tree))))
+        .exceptionallyCompose(
+            failure ->
+                sampler.lastKnown().isEmpty()
+                    ? CompletableFuture.failedFuture(failure)
+                    : servers
+                        .askForSlow(sampler.lastKnown(), query)
+                        .thenApply(
+                            all -> Slowest.of(query, skipped, all, isSuper, Optional.empty())));
   }
 
   /** See {@link SessionQuery#searching}. The empty text finds all. */

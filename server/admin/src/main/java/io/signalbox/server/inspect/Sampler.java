@@ -46,6 +46,11 @@ final class Sampler {
     this.members = known;
   }
 
+  /** As the store last listed them. */
+  List<ServerMember> lastKnown() {
+    return members;
+  }
+
   /** It has no paths. */
   CompletableFuture<Overview> overview() {
     if (latest.isDone() && lastWithin(MIN_INTERVAL).isEmpty()) {

@@ -23,6 +23,7 @@ public final class CommitTime {
 
   private long waitingSinceNanos;
   private long lastOutcomeNanos;
+  private long lastSentNanos;
 
   public void noteSent(long nowNanos) {
     if (!isTrying(nowNanos)) {
@@ -30,6 +31,11 @@ public final class CommitTime {
       waitingSinceNanos = nowNanos;
     }
     underWay++;
+    lastSentNanos = nowNanos;
+  }
+
+  public long lastSentNanos() {
+    return lastSentNanos;
   }
 
   public void noteOutcome(Outcome outcome, long sentNanos, long nowNanos) {

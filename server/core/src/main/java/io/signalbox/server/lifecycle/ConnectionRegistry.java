@@ -12,6 +12,7 @@ import io.signalbox.server.schema.keys.Watch;
 import io.signalbox.server.serve.Ending;
 import io.signalbox.server.serve.Phase;
 import io.signalbox.server.serve.ServingContext;
+import io.signalbox.server.slow.SlowSampler;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.HashMap;
@@ -95,6 +96,10 @@ public final class ConnectionRegistry {
         each.requireLogin();
       }
     }
+  }
+
+  public SlowSampler slowRequests() {
+    return serving.slowRequests();
   }
 
   /** See {@link ServingContext#countLoad}. */

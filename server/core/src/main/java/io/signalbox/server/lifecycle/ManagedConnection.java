@@ -267,6 +267,7 @@ final class ManagedConnection extends Connection implements ConnectionState.Fact
 
   private void close(long maxUnsentBytes) {
     liveness.noteClosed();
+    timeUnanswered();
     dropBacklog();
     registry.remove(this);
     while (callCount() > 0) {

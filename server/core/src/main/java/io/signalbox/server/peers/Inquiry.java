@@ -8,6 +8,7 @@ import io.signalbox.server.limits.Detour;
 import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.report.LoadQuery;
 import io.signalbox.server.report.SessionQuery;
+import io.signalbox.server.slow.SlowQuery;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param load asks for its load in the next second
  * @param search asks for the sessions that {@link SessionQuery#searching} finds. It is no part of
  *     {@code sessions}, to which a server of 0.3 would say that it has none.
+ * @param slow asks for its slowest requests
  * @param detour is obeyed before the question is answered
  */
 public record Inquiry(
@@ -32,13 +34,24 @@ public record Inquiry(
     @Nullable SessionQuery sessions,
     @Nullable Boolean rebalance,
     @Nullable LoadQuery load,
-    @Nullable String search) {
+    @Nullable String search,
+    @Nullable SlowQuery slow) {
   static final int MAX_ANSWER_BYTES = 8 << 20;
 
   /** "SBQ" and the version of this protocol. */
   private static final int MAGIC = 0x53425101;
 
   private static final Gson JSON = new Gson();
+
+  public Inquiry(
+      long server,
+      Detour.@Nullable Order detour,
+      @Nullable SessionQuery sessions,
+      @Nullable Boolean rebalance,
+      @Nullable LoadQuery load,
+      @Nullable String search) {
+    this(server, detour, sessions, rebalance, load, search, null);
+  }
 
   /**
    * The answer, which has the one part that was asked for.
@@ -50,11 +63,24 @@ public record Inquiry(
       @Nullable ServerReport report,
       SessionQuery.@Nullable Matches sessions,
       @Nullable BalanceReport balance,
-      LoadQuery.@Nullable Answer load) {
+      LoadQuery.@Nullable Answer load,
+      SlowQuery.@Nullable Answer slow) {
+    public Reply(
+        String name,
+        @Nullable ServerReport report,
+        SessionQuery.@Nullable Matches sessions,
+        @Nullable BalanceReport balance,
+        LoadQuery.@Nullable Answer load) {
+      this(name, report, sessions, balance, load, null);
+    }
+
     /** JSON lets a server of another version leave out any part. */
     boolean answers(Inquiry inquiry) {
       if (inquiry.rebalance != null) {
         return balance != null;
+      }
+      if (inquiry.slow != null) {
+        return slow != null;
       }
       if (inquiry.load != null) {
         return load != null;
@@ -72,6 +98,10 @@ public record Inquiry(
 
     public LoadQuery.Answer givenLoad() {
       return requireNonNull(load, "something else was asked for");
+    }
+
+    public SlowQuery.Answer givenSlow() {
+      return requireNonNull(slow, "something else was asked for");
     }
 
     public SessionQuery.Matches givenSessions() {

@@ -6,6 +6,7 @@ import io.signalbox.server.limits.Detour;
 import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.report.LoadQuery;
 import io.signalbox.server.report.SessionQuery;
+import io.signalbox.server.slow.SlowQuery;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -29,6 +30,8 @@ public final class PeerPort implements Link.Receiver {
 
     /** Answers within a second. */
     void load(LoadQuery query, Consumer<LoadQuery.Answer> done);
+
+    void slowRequests(SlowQuery query, Consumer<SlowQuery.Answer> done);
 
     /** Has it even out the sessions for a few seconds more, or stop that. */
     void rebalance(boolean goOn, Consumer<BalanceReport> done);
@@ -72,6 +75,8 @@ public final class PeerPort implements Link.Receiver {
     }
     if (inquiry.rebalance() instanceof Boolean goOn) {
       server.rebalance(goOn, it -> send(new Inquiry.Reply(name, null, null, it, null)));
+    } else if (inquiry.slow() instanceof SlowQuery query) {
+      server.slowRequests(query, it -> send(new Inquiry.Reply(name, null, null, null, null, it)));
     } else if (inquiry.load() instanceof LoadQuery query) {
       server.load(query, it -> send(new Inquiry.Reply(name, null, null, null, it)));
     } else if (inquiry.sessionQuery() instanceof SessionQuery query) {

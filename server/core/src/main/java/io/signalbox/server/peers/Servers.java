@@ -10,6 +10,7 @@ import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.sessions.ExpiryIndex;
 import io.signalbox.server.schema.sessions.ServerMember;
+import io.signalbox.server.slow.SlowQuery;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +68,10 @@ public record Servers(Loop loop, Network network) {
 
   public CompletableFuture<Replies> askToSearch(List<ServerMember> members, String text) {
     return ask(members, id -> new Inquiry(id, null, null, null, null, text));
+  }
+
+  public CompletableFuture<Replies> askForSlow(List<ServerMember> members, SlowQuery query) {
+    return ask(members, id -> new Inquiry(id, null, null, null, null, null, query));
   }
 
   /** Gives each server its order, and asks for its report. */

@@ -174,6 +174,16 @@ public abstract class CallInbox extends Outbox {
     return serving.calls().arrivedNanos(first);
   }
 
+  /** Its place among the loop's {@link WaitingCalls}. */
+  final int oldestPlace() {
+    return first;
+  }
+
+  /** Whether its reply would have to wait, for the lease or behind other frames. */
+  final boolean wouldHoldReply(long nowNanos) {
+    return !maySendReply(serving.calls().heardNanos(first), nowNanos);
+  }
+
   /** The step that serves the oldest call alone, if there is one, given that there is a call. */
   final @Nullable Step loneStep() {
     return serving.calls().step(first);

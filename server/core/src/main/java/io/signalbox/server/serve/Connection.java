@@ -26,11 +26,12 @@ import org.jspecify.annotations.Nullable;
  * session, and how it {@linkplain #end ends}, is left to its one subclass.
  *
  * <p>A loop has thousands of connections, and each has left the processor's caches when its next
- * request comes. So its {@link Gate}, {@link CallInbox} and {@link Outbox} are its superclasses and
- * not objects of their own, and a request changes only their primitive fields
+ * request comes. So its {@link CallTimer}, {@link Gate}, {@link CallInbox} and {@link Outbox} are
+ * its superclasses and not objects of their own, and a request changes only their primitive fields
  * (journal/a-flat-connection.md).
  */
-public abstract class Connection extends Gate implements Link.Receiver, ServingContext.TurnTaker {
+public abstract class Connection extends CallTimer
+    implements Link.Receiver, ServingContext.TurnTaker {
   private Phase phase = Phase.NEW;
   private @Nullable CallHandler handler;
 
@@ -56,8 +57,6 @@ public abstract class Connection extends Gate implements Link.Receiver, ServingC
   protected Connection(ServingContext serving, Link link) {
     super(serving, link);
   }
-
-  public abstract Lease lease();
 
   /** Ends it, at once or in its own time. It may be called in any state, and more than once. */
   public abstract void end(Ending reason);
@@ -200,7 +199,9 @@ public abstract class Connection extends Gate implements Link.Receiver, ServingC
     awaitsTurn = false;
     if (phase.isServing()) {
       restIfFarBehind(heardNanos());
+      isInTurn = true;
       flush();
+      isInTurn = false;
     } else if (phase.isAttaching()) {
       answerEarly();
     }
@@ -217,6 +218,7 @@ public abstract class Connection extends Gate implements Link.Receiver, ServingC
       }
     }
     boolean hasEnded = hasHeldFrames() && sendHeld(nowNanos());
+    timeHeldReply(false);
     if (takeHasReplied()) {
       lease().noteReplied();
     }
@@ -269,6 +271,7 @@ public abstract class Connection extends Gate implements Link.Receiver, ServingC
       serving.noteDelayed(beganNanos - oldestArrivalNanos());
     }
     serving.noteAnswered(request, reply, beganNanos, nowNanos);
+    time(request, reply, beganNanos, nowNanos);
     if (serving.loadCount() instanceof LoadCount count) {
       count.noteAnswered(lease().session(), credentials, call, reply);
     }
@@ -390,6 +393,7 @@ public abstract class Connection extends Gate implements Link.Receiver, ServingC
     return requireNonNull(audit, "there has been no handshake");
   }
 
+  @Override
   public final Credentials credentials() {
     return credentials;
   }

@@ -100,15 +100,15 @@ public abstract class Outbox extends Account {
       return;
     }
     answeredZxid = Math.max(answeredZxid, zxid);
-    if (held == null
-        && !owesPongBefore(answeredCalls)
-        && maySend(nowNanos)
-        && covers(requestNanos)
-        && hasRoomForReply()) {
+    if (!owesPongBefore(answeredCalls) && maySendReply(requestNanos, nowNanos)) {
       sendReply(xid, zxid, reply, nowNanos);
     } else {
       hold(new Held.Answer(answeredCalls, xid, zxid, reply, requestNanos));
     }
+  }
+
+  final boolean maySendReply(long requestNanos, long nowNanos) {
+    return held == null && maySend(nowNanos) && covers(requestNanos) && hasRoomForReply();
   }
 
   /** Adds an empty reply to a call whose turn has not come, which then gets no other. */

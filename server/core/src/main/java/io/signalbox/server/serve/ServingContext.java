@@ -17,6 +17,8 @@ import io.signalbox.server.report.LoadCount;
 import io.signalbox.server.schema.events.Change;
 import io.signalbox.server.schema.events.LongAcls;
 import io.signalbox.server.schema.nodes.Acls;
+import io.signalbox.server.slow.SlowSampler;
+import io.signalbox.server.slow.Stopwatch;
 import io.signalbox.server.txn.StoreContext;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -56,6 +58,8 @@ public final class ServingContext {
   private final Latencies reads = new Latencies();
   private final Latencies writes = new Latencies();
   private final Latencies delays = new Latencies();
+  private final SlowSampler slowRequests;
+  private final Stopwatch stopwatch = new Stopwatch();
   private Verdict lastVerdict = new Verdict(Acls.OPEN, Credentials.NONE, true);
   private long answeredCalls;
   private long waitedNanos;
@@ -74,6 +78,7 @@ public final class ServingContext {
             settings.limits().memory().bufferBytes() / server.loops(),
             context.meters());
     this.reader = new Reads(context, server.bulkReads());
+    this.slowRequests = new SlowSampler(loop);
     this.overQuota = context.meters().counter("signalbox.quotas.exceeded");
   }
 
@@ -146,6 +151,15 @@ public final class ServingContext {
     if (isWrite && reply.refuses(request, ErrorCode.QUOTA_EXCEEDED)) {
       overQuota.increment();
     }
+  }
+
+  public SlowSampler slowRequests() {
+    return slowRequests;
+  }
+
+  /** For one call at a time. */
+  Stopwatch stopwatch() {
+    return stopwatch;
   }
 
   /** A limit has held a call back for so long. */

@@ -81,12 +81,14 @@ abstract class StepQueue {
     Invariant.check(isIdle, "only reads and writes overlap");
     isIdle = false;
     connection.setLoneStep(null);
+    connection.markBegun();
     return new Step(List.of(call));
   }
 
   private void becomeOldest(Step step) {
     isIdle = false;
     connection.setLoneStep(step.calls.size() == 1 ? step : null);
+    connection.markBegun();
   }
 
   final List<Call> callsOfSecondStep() {
@@ -126,10 +128,12 @@ abstract class StepQueue {
     if (version > context.tail().watermark() || isWatcherBusy()) {
       Runnable again = () -> end(step, version, firstZxid, zxidsApart, replies);
       if (version > context.tail().watermark()) {
+        connection.mark(StageMarks.EVENTS, connection.nowNanos());
         context.tail().whenReached(version, again);
         return;
       }
       if (watcher().holdsUpRepliesAt(version, again)) {
+        connection.mark(StageMarks.EVENTS, connection.nowNanos());
         return;
       }
     }
@@ -170,11 +174,15 @@ abstract class StepQueue {
   final void finish(Step step) {
     if (second == null) {
       isIdle = true;
+      connection.markIdle();
       // Not while a step is under way: its reply may have a zxid that is below the cursor.
       deliver(cursor);
     } else {
       Runnable turn = secondsTurn;
       becomeOldest(second);
+      if (second.isInFlight()) {
+        connection.mark(StageMarks.COMMIT, context.commitTime().lastSentNanos());
+      }
       second = null;
       secondsTurn = null;
       step.finished();

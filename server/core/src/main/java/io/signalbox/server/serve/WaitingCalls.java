@@ -27,6 +27,8 @@ final class WaitingCalls {
 
   private int free = NONE;
 
+  final StageMarks marks = new StageMarks();
+
   /**
    * Puts a call behind another or {@link #NONE}, and returns its place.
    *
@@ -51,6 +53,9 @@ final class WaitingCalls {
   /** Frees the place of a connection's oldest call, and returns that of its next. */
   int remove(int place) {
     int following = next[place];
+    if (following != NONE) {
+      marks.passOn(place, following);
+    }
     calls[place] = null;
     steps[place] = null;
     next[place] = free;
@@ -66,6 +71,7 @@ final class WaitingCalls {
     heardNanos = Arrays.copyOf(heardNanos, places);
     arrivedNanos = Arrays.copyOf(arrivedNanos, places);
     next = Arrays.copyOf(next, places);
+    marks.grow(places);
     for (int place = free; place < places; place++) {
       next[place] = place + 1 < places ? place + 1 : NONE;
     }

@@ -4,6 +4,7 @@ import io.signalbox.protocol.Call;
 import io.signalbox.server.write.BatchResult;
 import io.signalbox.server.write.Batching;
 import io.signalbox.server.write.LivenessHint;
+import io.signalbox.server.write.Route;
 import io.signalbox.server.write.WriteBatch;
 import io.signalbox.server.write.WriteListener;
 import java.util.List;
@@ -44,8 +45,13 @@ class WritingStep extends Step implements WriteListener {
     if (session.connection.tryWrite(calls.size(), nodes, bytes)) {
       submit(upkeep);
     } else {
-      session.connection.awaitWrite(calls.size(), nodes, bytes, () -> submit(upkeep));
+      session.connection.awaitWrite(calls.size(), nodes, bytes, () -> submitLate(upkeep));
     }
+  }
+
+  private void submitLate(WriteBatch.Upkeep upkeep) {
+    session.connection.charge(StageMarks.ADMISSION, session.connection.nowNanos());
+    submit(upkeep);
   }
 
   final void submit(WriteBatch.Upkeep upkeep) {
@@ -69,6 +75,32 @@ class WritingStep extends Step implements WriteListener {
     return batch;
   }
 
+  /** A second step's time counts as its wait behind the first, and upkeep as its own step's. */
+  private boolean isTimed() {
+    return session.isOldest(this) && !calls.isEmpty();
+  }
+
+  @Override
+  protected final void onSent() {
+    if (isTimed()) {
+      session.connection.mark(StageMarks.COMMIT, session.context.commitTime().lastSentNanos());
+    }
+  }
+
+  @Override
+  public final void conflicted() {
+    if (isTimed()) {
+      session.connection.charge(StageMarks.CONTENTION, session.connection.nowNanos());
+    }
+  }
+
+  /** Its owner tells no times. All that it took beyond the usual commit was its wait there. */
+  private void timeAtOwner() {
+    long sentNanos = session.connection.nowNanos() - session.context.commitTime().nanos();
+    session.connection.charge(StageMarks.CONTENTION, sentNanos);
+    session.connection.mark(StageMarks.COMMIT, sentNanos);
+  }
+
   @Override
   public final boolean isAwaitingResult() {
     return session.connection.isOpen();
@@ -77,6 +109,9 @@ class WritingStep extends Step implements WriteListener {
   @Override
   public final void executed(BatchResult.Executed result) {
     session.noteExecuted(parity, calls.size(), result.replies());
+    if (result.route() instanceof Route.Owned && isTimed()) {
+      timeAtOwner();
+    }
     if (hasTurn) {
       session.connection.finishWrite();
     }

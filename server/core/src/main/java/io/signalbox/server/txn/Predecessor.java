@@ -17,7 +17,17 @@ public class Predecessor {
   /** A transaction that executes the request is on its way to the store. */
   public final void sent(Store.Pending commit) {
     inFlight = commit;
+    onSent();
     release();
+  }
+
+  protected void onSent() {}
+
+  /** An attempt has lost to another writer. */
+  public void conflicted() {}
+
+  public final boolean isInFlight() {
+    return inFlight != null;
   }
 
   /** That transaction has failed, or may have, so to depend on it would be in vain. */

@@ -6,6 +6,7 @@ import io.signalbox.contract.Store;
 import io.signalbox.contract.derived.HedgedStore;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.config.ServerSettings;
+import io.signalbox.server.flow.CommitTime;
 import io.signalbox.server.flow.Scheduler;
 import io.signalbox.server.quota.Reserve;
 import io.signalbox.server.schema.Tables;
@@ -59,6 +60,10 @@ public record StoreContext(
             loop, store, tables, tail, scheduler, wallClock, settings.tuning(), reserve, meters),
         currentSettings,
         meters);
+  }
+
+  public CommitTime commitTime() {
+    return transactionRunner.store.commitTime();
   }
 
   public InstantSource wallClock() {
