@@ -140,9 +140,6 @@ public final class LocalCommand {
   @Command(description = "Restarts every node, one at a time, and waits until each step is safe.")
   void roll(@Mixin InDirectory in, @Mixin RollOptions options) {
     Cluster cluster = Cluster.open(in.directory);
-    cluster.plan().slots().stream()
-        .filter(LocalPlan.Slot::isCombined)
-        .forEach(slot -> options.leaveOutServer(cluster.plan().clientAddress(slot).toString()));
     Roll.run(
         cluster.configuration(),
         options,

@@ -2,8 +2,6 @@ package io.signalbox.cli.roll;
 
 import io.signalbox.cli.common.CommandFailure;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -14,8 +12,6 @@ public final class RollOptions {
     STORE,
     SERVER
   }
-
-  private final Set<Node> leftOut = new HashSet<>();
 
   @Option(
       names = "--only",
@@ -41,13 +37,8 @@ public final class RollOptions {
   @Option(names = "--dry-run", description = "Only list the nodes, and say whether each may stop.")
   boolean isDryRun;
 
-  /** For a server that is restarted with its store node. */
-  public void leaveOutServer(String address) {
-    leftOut.add(new Node(false, address));
-  }
-
   boolean includes(Node node) {
-    return (only == null || (only == Role.STORE) == node.isStore()) && !leftOut.contains(node);
+    return only == null || (only == Role.STORE) == node.isStore();
   }
 
   Duration patience() {

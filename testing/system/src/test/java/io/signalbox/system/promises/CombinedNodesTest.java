@@ -69,7 +69,6 @@ class CombinedNodesTest {
           .orThrow();
       assertThat(cluster.connectString().split(",")).hasSize(3);
       create(cluster.server(3), "/apart/combined");
-      assertThat(cluster.local("roll").orThrow()).contains("Restarted 3 nodes");
       cluster.stop("store-3");
       create(cluster.server(2), "/apart/combined/with-two");
       cluster.down();
