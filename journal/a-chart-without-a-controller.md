@@ -49,6 +49,8 @@ This is one run, on eight cores that were shared. One more client wrote every 20
 | Four to three while the fourth is dead | 29 | 125 |
 
 The checker's 254 sessions had 88,000 requests answered, and every promise held. An earlier run had gaps of up to 1,011 ms.
+A later one, at a load average of up to 90, also held every promise. Its gaps were under a second, but for **10.4 s in the last step**. That fits the writer's own server having been on the lost machine,
+since a Java client waits two thirds of its 15 s for a silent one. We did not confirm it: a run that passes keeps no logs.
 
 ## Wrong guesses
 
