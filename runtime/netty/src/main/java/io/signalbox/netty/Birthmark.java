@@ -49,12 +49,7 @@ public final class Birthmark implements Mark {
       Files.writeString(newborn, birth.toMillis() + "\n");
       // This stands in for the birth, where a file system keeps none.
       Files.setLastModifiedTime(newborn, birth);
-      // To replace a file makes ext4 give the new one a block at once, which it must then free.
-      if (NameExchange.exchange(newborn, file)) {
-        Files.delete(newborn);
-      } else {
-        Files.move(newborn, file, StandardCopyOption.ATOMIC_MOVE);
-      }
+      Files.move(newborn, file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException failure) {
       LOG.debug("Cannot renew {}: {}", file, failure.toString());
     }
