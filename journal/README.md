@@ -675,6 +675,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [One slow survivor stops nothing](one-slow-survivor.md)
 - [The main job after the first changes](the-main-job-after-the-first-changes.md), which did not move it
 - [The main job with one sync and cores of its own](the-main-job-with-own-cores.md), and its worst seconds
+- [What the disk is asked for](what-the-disk-is-asked-for.md): a ledger, files that are used again, one slow disk, and the long stalls
 - [The ledger of a write](the-ledger-of-a-write.md): receipts without replies, reads without data, and why heartbeats stay
 - [Pacing herds on a crowded loop](pacing-herds.md)
 - [ClickHouse Keeper's requests](clickhouse-keepers-requests.md), and [listing with a cursor](listing-with-a-cursor.md)

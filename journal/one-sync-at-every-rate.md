@@ -14,7 +14,7 @@ So a voter's Raft log is two files, and **an entry is in that log only if its se
 
 1. The leader orders a bundle early only if it has logged the sections itself. The entry lists them.
 2. It sends the entry only to the replicas, until most of them have acknowledged it. A replica takes it only if it has logged those sections, or has heard as much itself. Otherwise it lets the message wait for 3 ms, as a network might, and then refuses it.
-3. After a refusal the leader sends its uncommitted entries again, carrying. It then orders nothing early for a second.
+3. After a refusal the leader sends its uncommitted entries again, carrying. It then orders nothing early for [up to a second](what-the-disk-is-asked-for.md#one-sync).
 4. The node syncs both files at once. An early entry counts as synced when both have it, or when a synced record says that it has committed.
 5. At a start the node reads the sections of the early entries that no record calls committed, before it says anything. It cuts its log before the first that lacks one.
 
