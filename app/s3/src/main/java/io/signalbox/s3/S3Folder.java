@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -66,15 +67,58 @@ final class S3Folder implements BackupFolder {
   }
 
   @Override
+  public void requireWritable(String name) throws IOException {
+    var _ = names();
+    if (!name.isEmpty() && isFolder(name)) {
+      throw new IOException("it is a folder. For a backup in it, add a slash");
+    }
+  }
+
+  /** MinIO lists nothing in a folder that has an object's name, which must not pass for empty. */
+  @Override
   public List<String> names() throws IOException {
-    return call(
+    List<String> names =
+        call(
+            () ->
+                client
+                    .listObjectsV2Paginator(it -> it.bucket(bucket).prefix(prefix).delimiter("/"))
+                    .contents()
+                    .stream()
+                    .map(it -> it.key().substring(prefix.length()))
+                    .toList());
+    for (int end = prefix.indexOf('/'); names.isEmpty() && end > 0; end = prefix.indexOf('/', end + 1)) {
+      String key = prefix.substring(0, end);
+      if (isSeen(() -> client.headObject(it -> it.bucket(bucket).key(key)) != null)) {
+        throw new IOException(
+            "the object s3://%s/%s may hide what is in this folder, so move that away"
+                .formatted(bucket, key));
+      }
+    }
+    return names;
+  }
+
+  private boolean isFolder(String name) throws IOException {
+    return isSeen(
         () ->
-            client
-                .listObjectsV2Paginator(it -> it.bucket(bucket).prefix(prefix).delimiter("/"))
+            !client
+                .listObjectsV2(it -> it.bucket(bucket).prefix(prefix + name + "/").maxKeys(1))
                 .contents()
-                .stream()
-                .map(it -> it.key().substring(prefix.length()))
-                .toList());
+                .isEmpty());
+  }
+
+  /** For a look outside the folder, which a bucket's policy need not allow. */
+  private static boolean isSeen(BooleanSupplier request) throws IOException {
+    return call(
+        () -> {
+          try {
+            return request.getAsBoolean();
+          } catch (S3Exception refusal) {
+            if (refusal.statusCode() == 403 || refusal.statusCode() == 404) {
+              return false;
+            }
+            throw refusal;
+          }
+        });
   }
 
   @Override
@@ -83,7 +127,9 @@ final class S3Folder implements BackupFolder {
     if (head.isEmpty()) {
       // Only this tells a missing bucket from a missing key.
       var _ = names();
-      throw new NoSuchFileException(addressOf(name));
+      throw isFolder(name)
+          ? new IOException("it is a folder. For its newest backup, add a slash")
+          : new NoSuchFileException(addressOf(name));
     }
     Path copy = Files.createTempFile(scratch, "download", ".partial");
     copy.toFile().deleteOnExit();

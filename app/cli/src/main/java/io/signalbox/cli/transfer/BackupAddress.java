@@ -3,7 +3,6 @@ package io.signalbox.cli.transfer;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.data.snapshot.BackupReader;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -62,16 +61,7 @@ record BackupAddress(BackupFolder folder, String name) implements AutoCloseable 
 
   /** Spares the operator the wait for a backup that could not be stored. */
   void requireWritable() throws IOException {
-    if (folder instanceof LocalFolder(Path directory)) {
-      Path file = directory.resolve(name);
-      if (!isSeries() && Files.exists(file) && !Files.isRegularFile(file)) {
-        throw new IOException("it is not a file. For a backup in a directory, add a slash");
-      } else if (!Files.isDirectory(directory.toAbsolutePath())) {
-        throw new IOException("its directory does not exist");
-      }
-    } else {
-      var _ = folder.names();
-    }
+    folder.requireWritable(name);
   }
 
   /** The names of the folder's series, newest first. Its other files are never touched. */

@@ -27,6 +27,13 @@ public interface BackupFolder extends AutoCloseable {
   /** A directory from which {@link #replace} can take a file. */
   Path draftDirectory();
 
+  /**
+   * Refuses what could not be stored, or would be mistaken for a folder.
+   *
+   * @param name is empty for any new file
+   */
+  void requireWritable(String name) throws IOException;
+
   /** Those of its files, in any order. */
   List<String> names() throws IOException;
 

@@ -36,6 +36,16 @@ record LocalFolder(Path directory) implements BackupFolder {
   }
 
   @Override
+  public void requireWritable(String name) throws IOException {
+    Path file = directory.resolve(name);
+    if (!name.isEmpty() && Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new IOException("it is not a file. For a backup in a directory, add a slash");
+    } else if (!Files.isDirectory(directory.toAbsolutePath())) {
+      throw new IOException("its directory does not exist");
+    }
+  }
+
+  @Override
   public List<String> names() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files.filter(Files::isRegularFile).map(it -> it.getFileName().toString()).toList();

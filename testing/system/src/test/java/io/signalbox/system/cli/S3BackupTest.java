@@ -141,6 +141,19 @@ class S3BackupTest {
     assertThat(run("backup", "verify", FOLDER).output()).hasLineCount(1).contains("has no backup");
   }
 
+  @Test
+  void aForgottenSlashCannotHideASeries() throws Exception {
+    backUp(FOLDER).orThrow();
+    String slashless = FOLDER.substring(0, FOLDER.length() - 1);
+
+    assertThat(backUp(slashless).output()).hasLineCount(1).contains("add a slash");
+    assertThat(run("backup", "verify", slashless).output()).contains("add a slash");
+    assertThat(run("backup", "list", FOLDER).orThrow()).hasLineCount(1);
+
+    backUp(FILE).orThrow();
+    assertThat(backUp(FILE + "/").output()).hasLineCount(1).contains(FILE + " may hide");
+  }
+
   private double backupAge() throws Exception {
     return Double.parseDouble(
         new Probes(cluster).metrics("server-1").get("signalbox_backup_age_seconds"));
