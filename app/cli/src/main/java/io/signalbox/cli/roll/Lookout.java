@@ -91,9 +91,28 @@ final class Lookout {
       return store().orElseThrow().objectionToStopping(Address.parse(node.address()));
     }
     try {
-      return knownServers().objectionToStopping(node.address());
+      return knownServers()
+          .objectionToStopping(node.address())
+          .or(() -> objectionOfStoreNodeOn(node.host()));
     } catch (InspectionFailure failure) {
       return Optional.of(requireNonNull(failure.getMessage()));
     }
+  }
+
+  /** A server may share its process with a store node, and from here only the host shows that. */
+  private Optional<String> objectionOfStoreNodeOn(String host) {
+    StoreStatus store = store().filter(it -> it.view().isPresent()).orElse(null);
+    if (store == null || hasOneCopy(store)) {
+      return Optional.empty();
+    }
+    return store.view().orElseThrow().layout().members().stream()
+        .filter(it -> !it.leaving() && it.address().host().equals(host))
+        .flatMap(it -> store.objectionToStopping(it.address()).stream())
+        .findFirst()
+        .map("a store node on its machine may not, since "::concat);
+  }
+
+  static boolean hasOneCopy(StoreStatus store) {
+    return store.view().orElseThrow().layout().fewestCopies() < 3;
   }
 }

@@ -89,10 +89,10 @@ public final class Roll {
     while (!notes.left().isEmpty()) {
       Node node = isFirst ? notes.left().getFirst() : next(notes.left());
       isFirst = false;
-      int number = notes.restarted().size() + 1;
+      long number = notes.restarted().stream().filter(options::includes).count() + 1;
       System.out.printf("[%d/%d] Restarting %s.%n", number, number - 1 + notes.left().size(), node);
       if (!(options.allowsOutage && isNeverSpare(node))) {
-        await("to be free to stop", node, () -> objectionTo(node));
+        await("to be free to stop", node, () -> lookout.objectionToStopping(node));
       }
       List<Server> before =
           node.isStore() ? lookout.servers().map(Look::servers).orElse(List.of()) : List.of();
@@ -140,7 +140,8 @@ public final class Roll {
             .flatMap(it -> it.left().stream().findFirst())
             .filter(it -> !it.isStore() && !nodes.contains(it));
     for (String name : servers.absent()) {
-      if (!interrupted.equals(Optional.of(new Node(false, name)))) {
+      Node server = new Node(false, name);
+      if (options.includes(server) && !interrupted.equals(Optional.of(server))) {
         System.out.printf("The server %s does not answer, and is left out.%n", name);
       }
     }
@@ -173,23 +174,6 @@ public final class Roll {
         .orElse(left.getFirst());
   }
 
-  /** A server may share its process with a store node, and from here only the host shows that. */
-  private Optional<String> objectionTo(Node node) {
-    Optional<String> own = lookout.objectionToStopping(node);
-    if (node.isStore() || own.isPresent()) {
-      return own;
-    }
-    Optional<StoreStatus> store = lookout.store().filter(it -> it.view().isPresent());
-    if (store.isEmpty() || hasOneCopy(store.get())) {
-      return Optional.empty();
-    }
-    return nodesOf(store.get()).stream()
-        .filter(it -> it.host().equals(node.host()))
-        .flatMap(it -> store.get().objectionToStopping(Address.parse(it.address())).stream())
-        .findFirst()
-        .map("a store node on its machine may not, since "::concat);
-  }
-
   /** Waits for it if it is down, whatever the cause, or the next step might take another. */
   private boolean wasRestartedWith(Node storeNode, Server before) {
     Node server = new Node(false, before.name());
@@ -204,12 +188,11 @@ public final class Roll {
     return true;
   }
 
-  private static boolean hasOneCopy(StoreStatus store) {
-    return store.view().orElseThrow().layout().fewestCopies() < 3;
-  }
-
   private String verdictOn(Node node) {
-    return objectionTo(node).map("It may not stop now: %s."::formatted).orElse("It may stop now.");
+    return lookout
+        .objectionToStopping(node)
+        .map("It may not stop now: %s."::formatted)
+        .orElse("It may stop now.");
   }
 
   private void refuseIfNeverSpare(Node node) {
@@ -222,7 +205,7 @@ public final class Roll {
 
   private boolean isNeverSpare(Node node) {
     if (node.isStore()) {
-      return hasOneCopy(lookout.knownStore().orElseThrow());
+      return Lookout.hasOneCopy(lookout.knownStore().orElseThrow());
     }
     Look look = lookout.knownServers();
     return look.servers().size() == 1 && look.objectionToStopping(node.address()).isPresent();
@@ -282,7 +265,8 @@ public final class Roll {
   private Optional<String> lackOfStoreNode(Node node) {
     StoreStatus store = lookout.store().orElseThrow();
     Address address = Address.parse(node.address());
-    if (store.nodeAt(address).filter(store::hasCaughtUp).isEmpty()) {
+    boolean isRemoved = store.view().isPresent() && store.nodeAt(address).isEmpty();
+    if (!isRemoved && store.nodeAt(address).filter(store::hasCaughtUp).isEmpty()) {
       return Optional.of(store.describe(address));
     }
     return Optional.of("the store is not serving")

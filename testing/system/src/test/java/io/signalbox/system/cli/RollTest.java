@@ -100,6 +100,35 @@ class RollTest {
   }
 
   @Test
+  void aRollCarriesOnOnceTheNodeThatNeverCameBackIsRemoved() throws Exception {
+    try (LocalCluster cluster = LocalCluster.up(directory, 4, 1)) {
+      // It succeeds, though the first node stays down.
+      String command =
+          """
+          cd '%s'; signalbox='%s'
+          node=$("$signalbox" local status --dir . | awk -v it="$NODE_HOST:$NODE_PORT" '$4 == it { print $1 }')
+          [ -e lost ] && exit 7
+          echo "$node" >lost
+          "$signalbox" local stop --dir . "$node"
+          """
+              .formatted(directory, Path.of("../../bin/signalbox").toAbsolutePath());
+      // Otherwise the removal would change that setting, and so begin another roll.
+      String seeds =
+          Files.readAllLines(directory.resolve("signalbox.properties")).stream()
+              .filter(it -> it.startsWith("store.nodes="))
+              .findFirst()
+              .orElseThrow();
+      assertThat(roll(command, "--wait-seconds=5", "--set", seeds).output())
+          .contains("[1/4]", "to be back");
+
+      cluster.local("remove", Files.readString(directory.resolve("lost")).strip()).orThrow();
+
+      assertThat(roll(command, "--wait-seconds=30", "--set", seeds).output())
+          .contains("[2/4]", "exited with 7");
+    }
+  }
+
+  @Test
   void aServerThatSharesAStoreNodesProcessIsRestartedOnce() throws Exception {
     try (LocalCluster cluster = LocalCluster.up(directory, 3, 0, "--combined")) {
       assertThat(cluster.local("roll").orThrow())
@@ -107,6 +136,8 @@ class RollTest {
           .doesNotContain("Restarting the server");
 
       cluster.stop("store-3");
+      assertThat(mayStop(cluster.connectString().split(",", -1)[0]).output())
+          .contains("No, the server", "a store node on its machine may not");
       assertThat(cluster.local("roll", "--only=server", "--wait-seconds=2").output())
           .contains("a store node on its machine may not")
           .doesNotContain("Restarted");
