@@ -84,7 +84,8 @@ We stopped the store for 0.5 s at the start of the second, third and fourth of f
 | `PerMethodTrapLimit=1`, `PerBytecodeTrapLimit=1` | 1.4, 1.4, 0.8, 0.6 | 1.03 |
 | Both limits at 0, so that no branch is left out | About half, all the time | 1.06 |
 
-A branch is left out only until it is first taken, so the third stop cost little whatever the options. Less inlining halves the bursts, but 2% of the loops is more than that within ten minutes. **The options stay.**
+The compilers were as busy before the first stop as after it, so this shows the stops' own cost poorly. A branch is left out only until it is first taken, and the third stop cost little whatever the options.
+Less inlining halves the compilers' work, but at the main job's rate 2% of the loops is more than that within ten minutes. **The options stay.**
 We know of no option that keeps only untaken branches, and leaves the other guesses.
 
 ## Wrong guesses

@@ -447,6 +447,21 @@ class WatchTest {
   }
 
   @Test
+  void aWatchThatIsSetAgainAfterItsSubscriptionWasCollectedFires() {
+    watcher.must(get("/a", true));
+    writer.must(set("/a", "v"));
+    rig.runFor(ofSeconds(45));
+    String follows = "o%016x\\x00f".formatted(watcher.session);
+    assertThat(rig.keys(key -> key.startsWith(follows))).isEmpty();
+
+    watcher.must(get("/a", true));
+    writer.must(set("/a", "w"));
+    watcher.must(get("/a", false));
+
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /a");
+  }
+
+  @Test
   void reArmingWritesNothing() {
     watcher.must(get("/a", true));
     writer.must(set("/a", "v"));
