@@ -13,8 +13,8 @@ import java.util.concurrent.Executor;
  */
 public interface Loop extends Executor {
   /**
-   * Runs the task later, never inside this call. Other loops may call this and {@link
-   * #executeEagerly} alone, and the tasks of one caller run in the order given.
+   * Runs the task later, never inside this call. Other loops may call this, {@link
+   * #executeEagerly} and {@link #handOver} alone, and the tasks of one caller run in the order given.
    */
   @Override
   void execute(Runnable task);
@@ -25,6 +25,15 @@ public interface Loop extends Executor {
    * caller's own loop waits meanwhile, so the task must be short, and must not wait for a disk.
    */
   default void executeEagerly(Runnable task) {
+    execute(task);
+  }
+
+  /**
+   * As {@link #executeEagerly}, for the next step of a request, which another loop passes on. The
+   * caller's thread then also runs the tasks that follow from it, and sends what they send. That
+   * happens only while both loops have time to spare, so busy loops still work side by side.
+   */
+  default void handOver(Runnable task) {
     execute(task);
   }
 

@@ -28,13 +28,15 @@ final class BareReads implements IoHandler {
   private static final EpollIoEvent INPUT = () -> EpollIoOps.EPOLLIN;
 
   private final IoHandler netty;
+  private final LoopLock lock;
   private final List<Handle> ready = new ArrayList<>();
   private @Nullable NettyLink registering;
 
   @SuppressWarnings("unused") // Without it, the compiler would drop the reads.
   private long prefetched;
 
-  BareReads(IoHandler netty) {
+  BareReads(IoHandler netty, LoopLock lock) {
+    this.lock = lock;
     this.netty = netty;
   }
 
@@ -60,7 +62,9 @@ final class BareReads implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
+    lock.beginSleep();
     int sockets = netty.run(context);
+    lock.endSleep();
     for (int i = 0; i < ready.size(); i++) {
       if (i % LinkOutput.PREFETCHED_AT_ONCE == 0) {
         prefetch(i, Math.min(ready.size(), i + LinkOutput.PREFETCHED_AT_ONCE));
@@ -121,6 +125,7 @@ final class BareReads implements IoHandler {
 
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
+      lock.endSleep();
       if (((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN)) {
         ready.add(this);
       } else {

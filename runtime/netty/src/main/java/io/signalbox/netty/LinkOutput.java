@@ -107,7 +107,7 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
     }
     if (queued == null) {
       queued = new FrameWriter();
-      loop.execute(this::flush);
+      loop.executeAtHome(this::flush);
     }
     queued.add(head, body);
     count(head.remaining() + body.remaining());
@@ -151,7 +151,7 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
     if (!hasEndedOutput) {
       hasEndedOutput = true;
       writable = false;
-      loop.execute(this::drain);
+      loop.executeAtHome(this::drain);
     }
   }
 
@@ -240,19 +240,30 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
         ByteBuffer records = tls.encrypt(frames);
         taken = frames.position();
         if (records.position(bare.send(records, 0, records.limit())).hasRemaining()) {
-          await(tls.sendRecords(copyOf(records)), taken);
+          sendRecords(tls, copyOf(records), taken);
         } else {
           sent = taken;
         }
       }
       if (taken < bytes) {
-        write(copyOf(run.slice(runStart + taken, bytes - taken)));
-        socket().flush();
+        sendRest(copyOf(run.slice(runStart + taken, bytes - taken)));
       }
       onSent(sent);
     } catch (IOException failure) {
       onWriteFailed(failure);
     }
+  }
+
+  private void sendRecords(BareTls under, ByteBuf records, int frameBytes) {
+    loop.writeThroughNetty(() -> await(under.sendRecords(records), frameBytes));
+  }
+
+  private void sendRest(ByteBuf frames) {
+    loop.writeThroughNetty(
+        () -> {
+          write(frames);
+          socket().flush();
+        });
   }
 
   private ByteBuf copyOf(ByteBuffer bytes) {

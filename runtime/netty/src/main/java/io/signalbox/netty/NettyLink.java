@@ -174,7 +174,7 @@ final class NettyLink extends LinkOutput {
   @Override
   public void setReading(boolean reading) {
     if (reading && !this.reading && (readAheadBytes > 0 || !held.isEmpty())) {
-      loop.execute(this::deliverHeld);
+      loop.executeAtHome(this::deliverHeld);
     }
     this.reading = reading;
   }
@@ -209,7 +209,7 @@ final class NettyLink extends LinkOutput {
     held.clear();
     reader.discard();
     unfinishedBytes = 0;
-    loop.execute(
+    loop.executeAtHome(
         () -> {
           drain();
           receiver().onClosed();
@@ -222,7 +222,7 @@ final class NettyLink extends LinkOutput {
     close();
     if (socket != null) {
       // In a later task, since Netty fails the pending writes inside the call.
-      loop.execute(socket::close);
+      loop.executeAtHome(socket::close);
     }
   }
 
@@ -411,7 +411,7 @@ final class NettyLink extends LinkOutput {
       // Tools such as nc close their half at once, and still expect the answer.
       socket().config().setAllowHalfClosure(true);
       answering = true;
-      answer.get().whenCompleteAsync((text, _) -> sayAndClose(text), loop);
+      answer.get().whenCompleteAsync((text, _) -> sayAndClose(text), loop::executeAtHome);
     }
   }
 

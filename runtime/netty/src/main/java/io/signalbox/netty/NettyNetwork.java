@@ -221,7 +221,7 @@ public final class NettyNetwork implements Network {
     Runnable resolve =
         () -> {
           InetSocketAddress remote = new InetSocketAddress(address.host(), address.port());
-          loop.execute(() -> dial(link, remote));
+          link.loop.executeAtHome(() -> dial(link, remote));
         };
     if (NetUtil.isValidIpV4Address(address.host())) {
       resolve.run();

@@ -68,7 +68,7 @@ final class Pacer {
     if (callersPatienceNanos > gapNanos && haveAllPosted()) {
       loop.execute(this::sendEarly);
     } else if (!scheduled) {
-      loop.execute(this::emptyInbox);
+      loop.handOver(this::emptyInbox);
     }
   }
 
