@@ -26,7 +26,12 @@ class PollIntervalTest {
   void quietOnesLengthenItWithTheirRateAndOnlyWhileTheyCome() {
     assertThat(restAfterTurnsOf(2, 1000 * MILLI)).isEqualTo(MILLI);
     assertThat(restAfterTurnsOf(500, 1000 * MILLI)).isEqualTo(2 * MILLI);
-    assertThat(restAfterTurnsOf(2, MILLI)).isEqualTo(MILLI / 2);
+    assertThat(restAfterTurnsOf(16, MILLI)).isEqualTo(MILLI / 2);
+  }
+
+  @Test
+  void aFewClientsThatAskAgainAtOnceNeverWait() {
+    assertThat(restAfterTurnsOf(15, MILLI)).isZero();
   }
 
   private long restAfterTurnsOf(int sockets, long gapNanos) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when a client sends. A packet costs both its ends far more than the calls in it, so a
  * busy client leaves a gap between sends, in which calls gather. The gap grows with what is under
- * way, so a caller that is alone never waits, and with the time that answers take, so it is never
+ * way, so a few callers never wait, and with the time that answers take, so it is never
  * more than half of that. But callers whose loops are {@linkplain Loop#patienceNanos patient} share
  * one send for each beat, which leaves as soon as the last of them has ended its turn.
  */
@@ -21,6 +21,9 @@ final class Pacer {
   private static final long GAP_PER_REQUEST_NANOS = Duration.ofNanos(50_000).toNanos();
 
   private static final int GAPS_PER_ANSWER = 2;
+
+  /** So many requests make no gap, unless their callers are patient. */
+  private static final int FEW_REQUESTS = 32;
 
   /** Past this the packets are too few to matter. Each step of a request may wait this long. */
   private static final long MAX_GAP_NANOS = Duration.ofMillis(4).toNanos();
@@ -89,7 +92,8 @@ final class Pacer {
     }
     scheduled = true;
     long widestNanos = Math.min(MAX_GAP_NANOS, meanAnswerNanos / GAPS_PER_ANSWER);
-    gapNanos = Math.clamp((requestsUnderWay - 1) * GAP_PER_REQUEST_NANOS, 0, widestNanos);
+    int unpaced = patienceNanos.get() > 0 ? 1 : FEW_REQUESTS;
+    gapNanos = Math.clamp((requestsUnderWay - unpaced) * GAP_PER_REQUEST_NANOS, 0, widestNanos);
     // A turn that ends a little late is still waited for.
     long beatNanos = patienceNanos.get() * 5 / 4;
     long waitNanos = sentNanos + Math.max(gapNanos, beatNanos) - loop.nowNanos();

@@ -20,6 +20,9 @@ public final class Pace {
   /** So many transactions in that time make no gap, and twice as many make half of the longest. */
   private static final double QUIET_TRANSACTIONS = 20;
 
+  /** The same for a leader whose callers are all in a hurry: more than a few dozen can make. */
+  private static final double FEW_TRANSACTIONS = 1000;
+
   private static final long MAX_GAP_NANOS = Duration.ofMillis(1).toNanos();
   private static final long MAX_PATIENT_GAP_NANOS = Duration.ofMillis(2).toNanos();
 
@@ -41,8 +44,23 @@ public final class Pace {
     isPatient &= Math.abs(nowNanos - patientNanos) < PATIENT_NANOS;
   }
 
+  /** Whether some server has lately had a crowd. Only a leader is told. */
+  public boolean isPatient() {
+    return isPatient;
+  }
+
+  /** Between a leader's entries. */
+  public long entryGapNanos() {
+    return gapNanos(isPatient ? QUIET_TRANSACTIONS : FEW_TRANSACTIONS);
+  }
+
+  /** Between a replica's syncs. */
   public long gapNanos() {
-    double share = QUIET_TRANSACTIONS / Math.max(QUIET_TRANSACTIONS, recentTransactions);
+    return gapNanos(QUIET_TRANSACTIONS);
+  }
+
+  private long gapNanos(double unpacedTransactions) {
+    double share = unpacedTransactions / Math.max(unpacedTransactions, recentTransactions);
     return (long) ((isPatient ? MAX_PATIENT_GAP_NANOS : MAX_GAP_NANOS) * (1 - share));
   }
 }

@@ -26,6 +26,11 @@ class PacerTest {
   }
 
   @Test
+  void norDoAFewThatAreInAHurry() {
+    assertThat(sendsOf400In100Millis(32, Duration.ofMillis(9))).isEqualTo(400);
+  }
+
+  @Test
   void aBusyClientSendsTwiceWhileAnAnswerIsOnItsWay() {
     assertThat(sendsOf400In100Millis(100, Duration.ofMillis(3))).isBetween(57, 68);
   }
