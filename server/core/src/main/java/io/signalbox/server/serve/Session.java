@@ -106,6 +106,11 @@ public final class Session extends StepQueue implements CallHandler {
     return watcher;
   }
 
+  @Override
+  void noteAllAnswered(Request request, Reply reply) {
+    router.prefetcher().noteAnswered(id, request, reply, cursor());
+  }
+
   boolean isReady() {
     return connection.isReady() && !connection.isHeldFor(Hold.LOGIN);
   }

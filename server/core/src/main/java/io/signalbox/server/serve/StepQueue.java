@@ -41,6 +41,9 @@ abstract class StepQueue {
 
   abstract Watcher watcher();
 
+  /** Its last call has been answered, and the client may now make another. */
+  abstract void noteAllAnswered(Request request, Reply reply);
+
   /** Whether the watcher must be consulted even about a call that names no watch. */
   final boolean isWatcherBusy() {
     return connection.isHeldFor(Hold.WATCHER);
@@ -147,7 +150,11 @@ abstract class StepQueue {
         connection.end(Ending.FATAL_REPLY);
         connection.flush();
       } else {
+        boolean wasLast = replies.size() == 1 && connection.callCount() == 0;
         finish(step);
+        if (wasLast) {
+          noteAllAnswered(step.calls.getFirst().request(), replies.getFirst());
+        }
       }
     }
   }

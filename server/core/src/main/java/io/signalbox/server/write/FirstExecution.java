@@ -1,5 +1,7 @@
 package io.signalbox.server.write;
 
+import io.signalbox.server.txn.EarlyTrip;
+
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.contract.Outcome;
@@ -48,7 +50,11 @@ final class FirstExecution extends LocalExecution {
   @Override
   void submitShared() {
     mayShareReceipt = whole.hint() instanceof LivenessHint.Through;
-    super.submitShared();
+    if (router.prefetcher().claim(whole) instanceof EarlyTrip trip) {
+      trip.submit(this);
+    } else {
+      super.submitShared();
+    }
   }
 
   @Override

@@ -40,6 +40,7 @@ public final class Router {
   final Counter abandoned;
   final Counter large;
   final RacedNodes raced = new RacedNodes();
+  private final WritePrefetcher prefetcher;
 
   private final Network network;
   private final long self;
@@ -58,6 +59,7 @@ public final class Router {
     this.owners = owners;
     this.network = network;
     this.self = self;
+    this.prefetcher = new WritePrefetcher(context);
     this.thisServer = (batch, route, done) -> owners.execute(batch, route, clusterView, done);
     this.forwarded = context.meters().counter("signalbox.batches.forwarded");
     this.redirected = context.meters().counter("signalbox.batches.redirected");
@@ -167,6 +169,10 @@ public final class Router {
         peer.hangUp();
       }
     }
+  }
+
+  public WritePrefetcher prefetcher() {
+    return prefetcher;
   }
 
   public ClusterView clusterView() {

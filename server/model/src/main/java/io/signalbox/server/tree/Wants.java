@@ -1,5 +1,7 @@
 package io.signalbox.server.tree;
 
+import io.signalbox.server.schema.keys.Paths;
+
 import io.signalbox.protocol.EventType;
 import io.signalbox.server.quota.QuotaCache;
 import io.signalbox.server.schema.Chain;
@@ -75,6 +77,15 @@ public final class Wants {
   /** The node at any string at all. */
   public void node(String path) {
     view.wantNode(path);
+  }
+
+  /** All that a set of the node will read, or a create or a delete of it too. */
+  public void write(String path, boolean changesParent) {
+    room(path);
+    change(path, changesParent ? EventType.DELETED : EventType.DATA_CHANGED);
+    if (changesParent) {
+      change(Paths.parent(path), EventType.CHILDREN_CHANGED);
+    }
   }
 
   /** A node, and the subscribers of a change that may be made to it. */
