@@ -1,5 +1,7 @@
 package io.signalbox.netty;
 
+import java.util.concurrent.Executor;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.runtime.Address;
@@ -47,6 +49,7 @@ class BareTlsTest {
   private final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
   private final NettyRuntime host = new NettyRuntime(Transport.best(), broken::add);
   private final Loop loop = host.newLoop("test");
+  private final Loop visitor = host.newLoop("visitor");
   private final Random random = new Random(1);
   private final Wire wire = new Wire();
   private final SSLSocket peer;
@@ -159,7 +162,9 @@ class BareTlsTest {
 
   private List<byte[]> send(int count, int length) {
     List<byte[]> frames = Stream.generate(() -> noise(length)).limit(count).toList();
-    CompletableFuture.runAsync(() -> frames.forEach(it -> link.send(ByteBuffer.wrap(it))), loop)
+    Executor thread =
+        random.nextBoolean() ? loop : task -> visitor.execute(() -> loop.handOver(task));
+    CompletableFuture.runAsync(() -> frames.forEach(it -> link.send(ByteBuffer.wrap(it))), thread)
         .join();
     return frames;
   }
