@@ -83,6 +83,24 @@ class CostOfARoundTest {
   }
 
   @Test
+  void aDozenClientsThatEachWaitAreHeldUpOnlyByTheSyncBeforeTheirs() {
+    Story story = storyWithDisks(3);
+    story.cluster.network.setDelay(Duration.ofNanos(10_000), Duration.ofNanos(11_000));
+    for (int i = 0; i < 3; i++) {
+      Client client = story.cluster.connect();
+      for (int caller = 0; caller < 4; caller++) {
+        client.loop().execute(() -> writeInTurn(client));
+      }
+    }
+    story.letPass(300);
+    int before = written;
+    story.letPass(100);
+
+    assertThat(Duration.ofMillis(100).multipliedBy(12).dividedBy(written - before))
+        .isLessThan(SYNC.multipliedBy(3));
+  }
+
+  @Test
   void aVoterThatIsStillReadingItsSectionsVotesAlready() {
     Story story = storyWithDisks(3);
     int node = (story.leader() + 1) % 3;
@@ -105,6 +123,11 @@ class CostOfARoundTest {
       story.cluster.disks[node].setSyncTime(story.cluster.simulation, SYNC);
     }
     return story;
+  }
+
+  private void writeInTurn(Client client) {
+    Mutation set = new Mutation.Set(Story.key(written++), new byte[1]);
+    client.store().commit(Transaction.blind(List.of(set)), _ -> writeInTurn(client));
   }
 
   private void count(String what) {
