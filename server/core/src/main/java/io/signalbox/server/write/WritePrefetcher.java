@@ -9,7 +9,7 @@ import io.signalbox.protocol.Request;
 import io.signalbox.server.txn.EarlyTrip;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,10 @@ public final class WritePrefetcher {
   private static final int GUESSES = 3;
 
   private final StoreContext context;
-  private final LinkedHashMap<Long, Habit> habits = new LinkedHashMap<>();
+  private final Habit[] habits = new Habit[MAX_SESSIONS];
+
+  /** The place of the next session that has none. */
+  private int nextPlace;
 
   private enum Kind {
     SET,
@@ -65,6 +68,7 @@ public final class WritePrefetcher {
     /** How many more guesses are to be made after each kind of call. */
     final int[] guesses = new int[Kind.values().length];
 
+    long session;
     String writtenPath = "";
 
     /** Whether the last write to a node just written was a create or a delete. */
@@ -77,6 +81,7 @@ public final class WritePrefetcher {
 
   WritePrefetcher(StoreContext context) {
     this.context = context;
+    Arrays.setAll(habits, _ -> new Habit());
   }
 
   /** The session has answered its only call, at a version that the watermark has reached. */
@@ -85,10 +90,11 @@ public final class WritePrefetcher {
       return;
     }
     String written = writtenPath(request, reply);
-    Habit habit = written == null ? habits.get(session) : renew(session);
-    if (habit == null) {
+    Habit habit = find(session);
+    if (habit == null && written == null) {
       return;
     }
+    habit = habit == null ? begin(session) : habit;
     habit.writtenPath = written == null ? habit.writtenPath : written;
     habit.answered = Kind.of(request);
     habit.answeredNanos = context.loop().nowNanos();
@@ -109,7 +115,7 @@ public final class WritePrefetcher {
     List<Call> calls = batch.calls();
     if (context.loop().patienceNanos() > 0
         || calls.size() != 1
-        || !(habits.get(batch.id().session()) instanceof Habit habit)) {
+        || !(find(batch.id().session()) instanceof Habit habit)) {
       return null;
     }
     EarlyTrip trip = habit.trip;
@@ -127,12 +133,20 @@ public final class WritePrefetcher {
     return hasEnough ? trip : null;
   }
 
-  private Habit renew(long session) {
-    Habit habit = habits.remove(session) instanceof Habit known ? known : new Habit();
-    habits.put(session, habit);
-    if (habits.size() > MAX_SESSIONS) {
-      habits.pollFirstEntry();
+  private @Nullable Habit find(long session) {
+    for (Habit habit : habits) {
+      if (habit.session == session) {
+        return habit;
+      }
     }
+    return null;
+  }
+
+  private Habit begin(long session) {
+    Habit habit = habits[nextPlace];
+    nextPlace = (nextPlace + 1) % habits.length;
+    habit.session = session;
+    Arrays.fill(habit.guesses, 0);
     return habit;
   }
 
