@@ -52,9 +52,10 @@ class CostOfARoundTest {
 
     double rounds = (counts.get("Append") + counts.getOrDefault("AppendEarly", 0)) / (nodes - 1.0);
 
+    // Callers in a hurry get a round for each sync, however many they are.
     assertThat(rounds)
         .as("rounds in 300 ms")
-        .isBetween(patienceMillis > 0 ? 135.0 : 270.0, patienceMillis > 0 ? 225.0 : 450.0);
+        .isBetween(patienceMillis > 0 ? 135.0 : 900.0, patienceMillis > 0 ? 225.0 : 1300.0);
     assertThat(counts.get("Synced") / rounds).isLessThan(3.1 * (nodes - 1));
     // Patience doubles the gap between rounds, but not that between the syncs of sections.
     // On three nodes those keep step with the early entries.

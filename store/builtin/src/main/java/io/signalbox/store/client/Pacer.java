@@ -92,8 +92,9 @@ final class Pacer {
     }
     scheduled = true;
     long widestNanos = Math.min(MAX_GAP_NANOS, meanAnswerNanos / GAPS_PER_ANSWER);
-    int unpaced = patienceNanos.get() > 0 ? 1 : FEW_REQUESTS;
-    gapNanos = Math.clamp((requestsUnderWay - unpaced) * GAP_PER_REQUEST_NANOS, 0, widestNanos);
+    boolean areFew = requestsUnderWay <= FEW_REQUESTS && patienceNanos.get() == 0;
+    gapNanos =
+        areFew ? 0 : Math.clamp((requestsUnderWay - 1) * GAP_PER_REQUEST_NANOS, 0, widestNanos);
     // A turn that ends a little late is still waited for.
     long beatNanos = patienceNanos.get() * 5 / 4;
     long waitNanos = sentNanos + Math.max(gapNanos, beatNanos) - loop.nowNanos();
