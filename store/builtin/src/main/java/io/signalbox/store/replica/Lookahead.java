@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  */
 final class Lookahead {
   private static final int MAX_STEPS = 512;
+  private static final int FEW_TRANSACTIONS = 4;
   private static final int MAX_LACKING = 2048;
   private static final int MAX_BYTES = 16 << 20;
 
@@ -207,6 +208,12 @@ final class Lookahead {
             ? lastComplete.round()
             : Math.max(everyGroupChangedRound, changedRounds[slotOf(groupHash)]);
     return new Unchanged(lastComplete.term(), changed, lastComplete.round());
+  }
+
+  /** Whether only a few transactions wait to be applied, as when a few clients take turns. */
+  boolean hasFew() {
+    return complete.size() <= FEW_TRANSACTIONS
+        && complete.stream().mapToInt(ApplyStep::transactions).sum() <= FEW_TRANSACTIONS;
   }
 
   private void fill(ApplyStep.Part part, Section section) {
