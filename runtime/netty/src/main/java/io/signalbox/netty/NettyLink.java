@@ -49,6 +49,9 @@ final class NettyLink extends LinkOutput {
   /** How far a paused link reads on. */
   private static final int MAX_READ_AHEAD_BYTES = 16 * 1024;
 
+  /** What one read takes from a link that was accepted, of which there may be thousands. */
+  private static final int SHORT_READ_BYTES = 64 * 1024;
+
   private static final int NONE_LENT = -1;
 
   private Address peer;
@@ -65,6 +68,9 @@ final class NettyLink extends LinkOutput {
 
   /** A frame is lent if it has at most this many bytes. None is, unless the reader has nothing. */
   private int maxLentBytes = NONE_LENT;
+
+  /** A frame that comes in one read is copied once, and not first set aside in pieces. */
+  private int maxReadBytes = SHORT_READ_BYTES;
 
   private long unfinishedBytes;
 
@@ -146,6 +152,7 @@ final class NettyLink extends LinkOutput {
 
   /** The local address is null unless it matters. */
   void connect(SocketChannel fresh, InetSocketAddress remote, @Nullable InetSocketAddress local) {
+    maxReadBytes = EventLoop.RECEIVE_BYTES;
     if (!adopt(fresh)) {
       return;
     }
@@ -278,9 +285,9 @@ final class NettyLink extends LinkOutput {
       return false;
     }
     try {
-      ByteBuf received = loop.events().receive(requireNonNull(bare));
+      ByteBuf received = loop.events().receive(requireNonNull(bare), maxReadBytes);
       ByteBuf input = tls == null ? received : tls.decrypt(received);
-      isDrained = input != null && received.isReadable() && received.isWritable();
+      isDrained = input != null && received.isReadable() && received.writerIndex() < maxReadBytes;
       if (input == null) {
         socket().pipeline().fireChannelRead(received.copy());
         return false;

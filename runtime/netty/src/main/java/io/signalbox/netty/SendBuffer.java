@@ -20,7 +20,10 @@ final class SendBuffer {
   /** A run that others have followed is moved when it grows, so it must be short. */
   private static final int MAX_MOVED_BYTES = 32 * 1024;
 
-  /** So must one with bodies, which can be left where they are until the peer reads. */
+  /**
+   * So must one with bodies, which can be left where they are until the peer reads. A turn's first
+   * frame is spared that, so that a few clients get large replies without Netty's buffers.
+   */
   private static final int MAX_BYTES_WITH_BODIES = 32 * 1024;
 
   private final ByteBuffer bytes = ByteBuffer.allocateDirect(CAPACITY_BYTES);
@@ -44,7 +47,7 @@ final class SendBuffer {
     int frameBytes = headBytes + bodyBytes;
     int newStart = start + runBytes == end ? start : end;
     long newRunBytes = (long) runBytes + Integer.BYTES + frameBytes;
-    if (newRunBytes > (bodyBytes > 0 ? MAX_BYTES_WITH_BODIES : Link.MAX_UNSENT_BYTES)
+    if (newRunBytes > (bodyBytes > 0 && end > 0 ? MAX_BYTES_WITH_BODIES : Link.MAX_UNSENT_BYTES)
         || (newStart != start && runBytes > MAX_MOVED_BYTES)
         || newStart + newRunBytes > CAPACITY_BYTES) {
       return NO_ROOM;
