@@ -1,5 +1,7 @@
 package io.signalbox.store;
 
+import io.signalbox.store.protocol.StoreTuning;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Mutation;
@@ -55,6 +57,19 @@ class OneSyncTest {
 
     story.letPass(2000);
     assertThat(waitsFor("store-sync-sections")).isFalse();
+  }
+
+  @Test
+  void clientsInAHurryHaveMoreCarriedOnlyWhileTheDataAreFew() {
+    StoreTuning tuning = StoreTuning.DEFAULT;
+    long room = tuning.maxOrderBytes();
+
+    assertThat(tuning.hurriedBytesPerSecond(100 << 20, room)).isEqualTo(8 << 20);
+    assertThat(tuning.hurriedBytesPerSecond(512 << 20, room)).isEqualTo(2 << 20);
+    for (long dataBytes : List.of(1L << 30, 16L << 30)) {
+      assertThat(tuning.hurriedBytesPerSecond(dataBytes, room))
+          .isEqualTo(tuning.carriedBytesPerSecond(dataBytes, room));
+    }
   }
 
   private boolean waitsFor(String loop) {

@@ -37,6 +37,7 @@ final class Shortcut {
   private final StoreTuning tuning;
   private final OrderLog log;
   private long carriedBytesPerSecond;
+  private long hurriedBytesPerSecond;
   private long epoch;
   private boolean mayCarry;
   private boolean mayOrderEarly;
@@ -53,11 +54,12 @@ final class Shortcut {
   }
 
   /** Counts a section that has come. */
-  Kind forSection(int bytes) {
+  Kind forSection(int bytes, boolean isPatient) {
+    long mostCarried = isPatient ? carriedBytesPerSecond : hurriedBytesPerSecond;
     bytesThisSecond += bytes;
     if (epoch != log.layout().epoch()) {
       return Kind.NONE;
-    } else if (mayCarry && Math.max(bytesThisSecond, bytesLastSecond) <= carriedBytesPerSecond) {
+    } else if (mayCarry && Math.max(bytesThisSecond, bytesLastSecond) <= mostCarried) {
       return Kind.CARRY;
     }
     return mayOrderEarly && ticks > pausedThroughTicks && bytes <= MAX_EARLY_BYTES
@@ -88,6 +90,8 @@ final class Shortcut {
     boolean haveRoom = view.reports().values().stream().noneMatch(it -> it.data().diskIsFull());
     carriedBytesPerSecond =
         tuning.carriedBytesPerSecond(view.data(self).usedBytes(), view.orderRoomBytes(tuning));
+    hurriedBytesPerSecond =
+        tuning.hurriedBytesPerSecond(view.data(self).usedBytes(), view.orderRoomBytes(tuning));
     mayCarry =
         replicas.equals(layout.voters())
             && view.hearsAll()

@@ -46,6 +46,9 @@ public record StoreTuning(
   /** Written at full speed, a checkpoint would hold up the logs' syncs. */
   public static final long MIN_CHECKPOINT_BYTES_PER_SECOND = 32 << 20;
 
+  /** More than a few dozen clients write, if each waits for its answers. */
+  private static final long MAX_HURRIED_BYTES_PER_SECOND = 8 << 20;
+
   /** Every node has room for this much order log. */
   public static final long MIN_ORDER_BYTES = 1 << 20;
 
@@ -186,8 +189,24 @@ public record StoreTuning(
 
   /** With much data or a smaller peer it is less, so that no checkpoint has to hurry for it. */
   public long carriedBytesPerSecond(long dataBytes, long orderRoomBytes) {
-    long checkpointSeconds = 1 + dataBytes / MIN_CHECKPOINT_BYTES_PER_SECOND;
-    return Math.min(carriedBytesPerSecond(), orderRoomBytes / 4 / Math.max(4, checkpointSeconds));
+    return Math.min(carriedBytesPerSecond(), roomPerSecond(dataBytes, orderRoomBytes));
+  }
+
+  /**
+   * The same while no caller is patient. It is more where the data are so few that the checkpoints
+   * which this calls for take only half of their least pace.
+   */
+  public long hurriedBytesPerSecond(long dataBytes, long orderRoomBytes) {
+    long byCheckpoints =
+        checkpointOrderBytes() * (MIN_CHECKPOINT_BYTES_PER_SECOND / 2) / Math.max(1, dataBytes);
+    long most = Math.min(MAX_HURRIED_BYTES_PER_SECOND, orderHeapBytes / 16);
+    return Math.min(
+        Math.max(carriedBytesPerSecond(), Math.min(most, byCheckpoints)),
+        roomPerSecond(dataBytes, orderRoomBytes));
+  }
+
+  private static long roomPerSecond(long dataBytes, long orderRoomBytes) {
+    return orderRoomBytes / 4 / Math.max(4, 1 + dataBytes / MIN_CHECKPOINT_BYTES_PER_SECOND);
   }
 
   /** With this much new in the order log a checkpoint is due, however little data came with it. */
