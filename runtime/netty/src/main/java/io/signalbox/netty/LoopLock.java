@@ -1,5 +1,7 @@
 package io.signalbox.netty;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.locks.ReentrantLock;
@@ -31,6 +33,9 @@ final class LoopLock {
   /** Any thread may read it, but only to compare it with itself. */
   private @Nullable Thread visitor;
 
+  /** Written only under the lock, and so with no fence. */
+  private final AtomicLong endedTurns = new AtomicLong();
+
   private boolean isAwake;
   private long wokenNanos;
 
@@ -48,6 +53,10 @@ final class LoopLock {
 
   @Nullable Thread owner() {
     return lock.owner();
+  }
+
+  long endedTurns() {
+    return endedTurns.getOpaque();
   }
 
   boolean isHeldHere() {
@@ -72,6 +81,7 @@ final class LoopLock {
       long nowNanos = System.nanoTime();
       spareTime.noteWork(nowNanos - wokenNanos, nowNanos);
       isAwake = false;
+      endedTurns.setOpaque(endedTurns.getPlain() + 1);
       lock.unlock();
     }
   }
