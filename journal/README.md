@@ -680,6 +680,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [Pacing herds on a crowded loop](pacing-herds.md)
 - [ClickHouse Keeper's requests](clickhouse-keepers-requests.md), and [listing with a cursor](listing-with-a-cursor.md)
 - [Subscribers beside their node](subscribers-beside-their-node.md), and what each of a write's queries and conflicts is for
+- [A few clients that wait](a-few-clients-that-wait.md): visits between threads, no gathering, and reading ahead
 - [What an event writes](what-an-event-writes.md), and why its body is still stored twice
 - [Rolling a cluster](rolling-a-cluster.md): whether a node may stop, and how a client moves only once
 - [A chart without a controller](a-chart-without-a-controller.md), whose pods hold themselves

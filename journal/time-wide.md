@@ -1,6 +1,6 @@
 # Timing many kinds of work, and taking TLS past Netty
 
-2027-01-08 · current
+2027-01-08 · current, but [a later entry](a-few-clients-that-wait.md) has mended what a few clients lose
 
 ## Problem
 
