@@ -106,6 +106,11 @@ final class LoopLock {
     return spareTime.isLeft(nowNanos);
   }
 
+  /** Its holder then neither pays visits nor gets any for a while. */
+  void useUpSpareTime(long nowNanos) {
+    spareTime.useUp(nowNanos);
+  }
+
   boolean isVisitedByThisThread() {
     return visitor == Thread.currentThread();
   }

@@ -36,7 +36,9 @@ final class PollInterval {
   private int socketsOfTurn;
   private long countBeganNanos;
   private long quietClients;
-  private long patienceNanos;
+
+  /** Other loops read it. */
+  private volatile long patienceNanos;
 
   /** If the longest is zero, it never rests. */
   PollInterval(Duration longest, long originNanos) {
