@@ -37,7 +37,7 @@ A write is one sync, three hops inside the cluster, two wake-ups round the sync 
 ## What was built
 
 1. **Visits** (`Loop.handOver`, `LoopLock`). A loop's thread holds its lock except while it waits for input. A thread that has the next step for a sleeping loop takes the lock, runs that step and all that follows, and writes to the sockets itself.
-   Both loops must have no patience, and have worked for under two thirds of the time. A visit ends after 300 µs, and leaves whatever needs Netty to the loop's own thread.
+   No loop that it serves may have a crowd, and both must have worked for under two thirds of the time. A visit ends after 300 µs, and leaves whatever needs Netty to the loop's own thread.
 2. **No gathering for a few.** The beat, the store client's gap and the leader's two gaps began at the second request. Without a crowd of quiet clients they now begin at 16 sockets in a turn, 32 requests, 50,000 transactions a second and three uncommitted entries.
 3. **Reading ahead** (`WritePrefetcher`, `EarlyTrip`). If a session has lately written its last node again at once, that node is read while its reply is on the way. The write commits at the version of that read.
 4. **More is carried in the order log.** Past half a megabyte or a megabyte a second, each node synced two files for a commit. With no crowd and few data that bound is now up to 8 MB.
@@ -80,6 +80,40 @@ The host took a tenth of a core. The driver is the patch's version of [time-wide
 
 With everything switched off we were nearer to ZooKeeper than in the survey. This is another machine and another way to take turns, so compare only within these tables.
 
+Change 5 was not timed by itself, since that run was cut short. In virtual time such a read takes under 50 µs where a sync takes 200.
+
+## All together
+
+This is one more run on another host, with the medians of seven slices. The lock with 24 contenders was cut off, so its figure is the earlier run's, without 5 and 6.
+
+| | ZooKeeper | Signalbox | Ratio | Goal |
+|---|---|---|---|---|
+| setData by 1 | 714 | 864 | 1.21 | 1 |
+| by 12 | 7,036 | 7,273 | 1.03 | 1 |
+| by 48 | 18,659 | 25,686 | **1.38** | 1.5 |
+| An ephemeral created and deleted, by 12 | 3,391 | 3,382 | 1.00 | 1 |
+| A lock, alone | 327 | 341 | 1.04 | 1 |
+| with 24 contenders | 345 | 325 | **0.94** | 1.2 |
+| getData by 1 | 2,305 | 2,636 | 1.14 | 0.85 |
+| by 12 | 18,455 | 19,868 | **1.08** | 1.1 |
+| by 48 | 47,786 | 71,805 | 1.50 | 1.5 |
+| A set of 150 kB, by 4 | 1,059 | 941 | **0.89** | 1.2 |
+| A get of 150 kB, by 4 | 4,168 | 4,332 | 1.04 | 1 |
+
+The bold rows miss their goals. Large sets had been at 1.47 in the earlier run, in which ZooKeeper made only 685 and we 1,005. Slices as short as these also let change 4 carry some large sections, which a steady load would not.
+A contended lock makes three commits for each hand-over, where ZooKeeper makes two, and its listing crosses to the store.
+
+**The main job** ran at 100,000 writes a second, before and after, in turn. Only the last pair had no steal, and its disk was twice as slow for the new code. In two more runs, one of each, the host took ten cores, and they did not finish.
+
+| | Write p50 / p99, ms | Servers' + store's µs | Stolen cores | The host's sync, ms |
+|---|---|---|---|---|
+| Before | 94.7 / 860 | 122 + 45 | 3.9 | 2.2 |
+| After | 31.2 / 185 | 119 + 47 | 1.25 | 1.4 |
+| Before | 15.6 / 52.7 | 116 + 44 | 0.05 | 0.78 |
+| After | 22.3 / 68.6 | 120 + 42 | 0.06 | 1.5 |
+
+So its CPU is the same, and **these runs cannot show that its latency is.** Its link to the store could then still visit an owner loop. Since that run a server with a crowd pays no visits at all, so only 5 and 6 and the longer hold of the lock can touch the main job.
+
 ## Not kept
 
 | Option | What it gave |
@@ -89,6 +123,7 @@ With everything switched off we were nearer to ZooKeeper than in the survey. Thi
 | Visits up to 40% or 90% of a loop's time | 59,770 and 59,150 gets by 48, against 62,115. |
 | One uncommitted entry in place of three | Sets are the same, and the lock makes 290 to 295 against 325. |
 | A first watch whose read overlaps its subscription's commit | At most 13%: 590 first watches a second against 520, where ZooKeeper makes 1,580. That prototype does not even notice a change between the two. To do so the subscription must conflict with writers, which today it never does. The floor is the sync, which ZooKeeper does not have. |
+| No forwarding to an owner until it pays | The patch has the switch, but its run was cut off, so it is unmeasured. Only the creates of a lock are forwarded, and no hand-over waits for those. |
 | Committing a later write at the version of an earlier write's read | Not built. It would conflict with the session's own receipt and its own changes, since the store compares whole rounds. A read behind the reply is as quick, and needs no new rule. |
 
 ## What it costs

@@ -13,8 +13,8 @@ import java.util.concurrent.Executor;
  */
 public interface Loop extends Executor {
   /**
-   * Runs the task later, never inside this call. Other loops may call this, {@link
-   * #executeEagerly} and {@link #handOver} alone, and the tasks of one caller run in the order given.
+   * Runs the task later, never inside this call. Other loops may call this, {@link #executeEagerly}
+   * and {@link #handOver} alone, and the tasks of one caller run in the order given.
    */
   @Override
   void execute(Runnable task);

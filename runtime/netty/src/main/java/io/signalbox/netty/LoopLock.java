@@ -1,9 +1,8 @@
 package io.signalbox.netty;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 

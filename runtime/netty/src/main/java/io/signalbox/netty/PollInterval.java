@@ -8,8 +8,8 @@ import java.time.Duration;
  * rests until the beat, and lets more gather. A client that is alone never waits.
  *
  * <p>A client that asks again as soon as it is answered loses speed by every wait. So only those
- * that had been quiet make the beat longer, in proportion to their rate, and a few of the
- * others make none.
+ * that had been quiet make the beat longer, in proportion to their rate, and a few of the others
+ * make none.
  *
  * <p>At its longest, the loops of a process keep it in step. Their calls to the store are then
  * ready together, and share a packet without waiting for it.
@@ -67,8 +67,7 @@ final class PollInterval {
 
   /** How long to rest before the next turn. */
   long restNanos(long nowNanos) {
-    int minSockets =
-        patienceNanos > 0 ? MIN_SOCKETS_OF_A_BUSY_TURN : MIN_SOCKETS_OF_A_HURRIED_TURN;
+    int minSockets = patienceNanos > 0 ? MIN_SOCKETS_OF_A_BUSY_TURN : MIN_SOCKETS_OF_A_HURRIED_TURN;
     if (socketsOfTurn < minSockets || !isKept()) {
       return 0;
     }
@@ -83,7 +82,8 @@ final class PollInterval {
     long countedNanos = nowNanos - countBeganNanos;
     if (countedNanos >= QUIET_NANOS) {
       long clients = Math.min(QUIET_CLIENTS_OF_A_CROWD, quietClients * QUIET_NANOS / countedNanos);
-      patienceNanos = clients < MIN_QUIET_CLIENTS ? 0 : longestNanos * clients / QUIET_CLIENTS_OF_A_CROWD;
+      patienceNanos =
+          clients < MIN_QUIET_CLIENTS ? 0 : longestNanos * clients / QUIET_CLIENTS_OF_A_CROWD;
       countBeganNanos = nowNanos;
       quietClients = 0;
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Query;
+import io.signalbox.contract.ReadResult;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.Simulation.SimulatedLoop;
 import io.signalbox.store.protocol.Message;
@@ -99,6 +101,22 @@ class CostOfARoundTest {
 
     assertThat(Duration.ofMillis(100).multipliedBy(12).dividedBy(written - before))
         .isLessThan(SYNC.multipliedBy(3));
+  }
+
+  @Test
+  void aReadDoesNotWaitForTheSyncOfALoneChangeToItsKey() {
+    Story story = storyWithDisks(3);
+    story.cluster.network.setDelay(Duration.ofNanos(10_000), Duration.ofNanos(11_000));
+    story.write(1);
+    story.letPass(20);
+    var change = Transaction.blind(List.of(new Mutation.Set(Story.key(0), new byte[1])));
+    story.client.loop().execute(() -> story.client.store().commit(change, _ -> {}));
+    story.cluster.simulation.runFor(SYNC.dividedBy(4));
+    List<Query> get = List.of(new Query.Get(Story.key(0)));
+
+    assertThat(
+            story.time(() -> story.<ReadResult>call((store, done) -> store.readFresh(get, done))))
+        .isLessThan(SYNC.dividedBy(4));
   }
 
   @Test

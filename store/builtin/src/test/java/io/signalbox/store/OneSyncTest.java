@@ -1,12 +1,11 @@
 package io.signalbox.store;
 
-import io.signalbox.store.protocol.StoreTuning;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
+import io.signalbox.store.protocol.StoreTuning;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

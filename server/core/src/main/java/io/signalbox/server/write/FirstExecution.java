@@ -1,7 +1,5 @@
 package io.signalbox.server.write;
 
-import io.signalbox.server.txn.EarlyTrip;
-
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.contract.Outcome;
@@ -9,6 +7,7 @@ import io.signalbox.server.schema.sessions.Receipt;
 import io.signalbox.server.schema.sessions.Sessions;
 import io.signalbox.server.schema.sessions.SharedReceipt;
 import io.signalbox.server.tree.TreeTransaction;
+import io.signalbox.server.txn.EarlyTrip;
 import io.signalbox.server.txn.Predecessor;
 import org.jspecify.annotations.Nullable;
 

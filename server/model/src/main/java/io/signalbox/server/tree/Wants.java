@@ -1,7 +1,5 @@
 package io.signalbox.server.tree;
 
-import io.signalbox.server.schema.keys.Paths;
-
 import io.signalbox.protocol.EventType;
 import io.signalbox.server.quota.QuotaCache;
 import io.signalbox.server.schema.Chain;
@@ -9,6 +7,7 @@ import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Site;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.events.SubscriberLayout;
+import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.keys.Watch;
 import io.signalbox.server.schema.keys.WatchFilter;
 import java.util.List;

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when a client sends. A packet costs both its ends far more than the calls in it, so a
  * busy client leaves a gap between sends, in which calls gather. The gap grows with what is under
- * way, so a few callers never wait, and with the time that answers take, so it is never
- * more than half of that. But callers whose loops are {@linkplain Loop#patienceNanos patient} share
- * one send for each beat, which leaves as soon as the last of them has ended its turn.
+ * way, so a few callers never wait, and with the time that answers take, so it is never more than
+ * half of that. But callers whose loops are {@linkplain Loop#patienceNanos patient} share one send
+ * for each beat, which leaves as soon as the last of them has ended its turn.
  */
 final class Pacer {
   private static final long GAP_PER_REQUEST_NANOS = Duration.ofNanos(50_000).toNanos();
