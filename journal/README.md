@@ -477,6 +477,8 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [Cores of their own for the relays](cores-for-relays.md), which led to cores for each server and to short time slices
 - [A server waits for memory, and for TCP](waiting-for-memory.md): a ledger, switches that show one microsecond, and three small gains
 - [Timing many kinds of work](time-wide.md), beside 0.3 and ZooKeeper; TLS goes past Netty, and large nodes are read once
+- [Every operation beside ZooKeeper](the-survey.md), with ClickHouse's load and the operator's commands; [counting descendants](counting-descendants.md)
+- [One process for both roles](one-process-for-both-roles.md)
 - [Raising a tree of 0.2 when it is opened](raising-an-old-tree.md)
 - [One receipt for a transaction](one-receipt-for-a-transaction.md), and what else a write asks of the store; [one read for a turn](one-read-for-a-turn.md), and which writes are slow
 - [A path is looked up once](a-path-is-looked-up-once.md), with large values and wide directories; and [keeping a storm's owner busy](keeping-an-owner-busy.md)

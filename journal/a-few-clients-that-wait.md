@@ -47,7 +47,7 @@ A write is one sync, three hops inside the cluster, two wake-ups round the sync 
 ## What each gains
 
 ZooKeeper 3.9.6 and one cluster ran side by side, and the variants took turns in slices of 0.2 s. A figure is rounds a second, as the median of five slices, which differ by about a tenth.
-The host took a tenth of a core. The driver is the patch's version of [time-wide.java](time-wide.java), with the stock client and Curator, and checks every answer.
+The host took a tenth of a core. The driver is the patch's version of [time-wide.java](../testing/bench/README.md#the-survey), with the stock client and Curator, and checks every answer.
 
 | | set by 1 | by 12 | by 48 | ephemeral by 12 | lock, alone | with 24 |
 |---|---|---|---|---|---|---|
