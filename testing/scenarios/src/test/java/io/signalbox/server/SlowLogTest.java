@@ -3,7 +3,9 @@ package io.signalbox.server;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.auth;
 import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.delete;
 import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.multi;
 import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.setAcl;
 import static java.time.Duration.ofMillis;
@@ -75,6 +77,20 @@ class SlowLogTest extends WithOperator {
     assertThat(List.of(row.operation(), row.path().get(), row.result()))
         .containsExactly("setData", "/a", "ok");
     assertThat(row.cause()).isEqualTo(Cause.STORE);
+  }
+
+  @Test
+  void eachKindOfReplyIsNamed() {
+    rig.store.setSyncTime(ofMillis(150));
+    client.call(delete("/b"));
+    client.call(delete("/b"));
+    client.call(multi(delete("/b")));
+    client.call(multi(delete("/a")));
+    rig.runFor(ofSeconds(10));
+
+    assertThat(lines)
+        .extracting(it -> it.operation() + " " + it.result())
+        .containsExactlyInAnyOrder("delete ok", "delete no_node", "multi failed", "multi ok");
   }
 
   @Test

@@ -71,12 +71,12 @@ public abstract class CallTimer extends Gate {
   final void time(Request request, Reply reply, long releasedNanos, long nowNanos) {
     SlowSampler sampler = serving.slowRequests();
     if (unsent == null && sampler.isOn() && isTimed(request) && wouldHoldReply(nowNanos)) {
-      unsent = sample(request, resultOf(reply), replay(releasedNanos, nowNanos));
+      unsent = sample(request, resultOf(request, reply), replay(releasedNanos, nowNanos));
       heldIn = link.isWritable() ? Stage.HEARTBEAT : Stage.SEND;
     } else if (sampler.isSlow(nowNanos - oldestArrivalNanos()) && isTimed(request)) {
       Stopwatch times = replay(releasedNanos, nowNanos);
       if (sampler.makesRoomFor(times)) {
-        sampler.keep(sample(request, resultOf(reply), times));
+        sampler.keep(sample(request, resultOf(request, reply), times));
       }
     }
   }
@@ -129,7 +129,9 @@ public abstract class CallTimer extends Gate {
     return new Sample(lease().session(), link.peer(), credentials(), request, result, times.copy());
   }
 
-  private static String resultOf(Reply reply) {
-    return reply.isFailedMulti() ? "failed" : reply.error().name().toLowerCase(Locale.ROOT);
+  private static String resultOf(Request request, Reply reply) {
+    return request instanceof Request.Multi && reply.isOk() && reply.isFailedMulti()
+        ? "failed"
+        : reply.error().name().toLowerCase(Locale.ROOT);
   }
 }
