@@ -375,6 +375,7 @@ class TreeCommandsTest extends WithOperator {
     assertThatThrownBy(() -> copy("/t", "/u", false)).hasMessageContaining("has not shrunk");
 
     assertThat(said).hasSize(2).last().asString().startsWith("Waiting");
+    assertThat(said.getFirst()).startsWith("This is run ");
     assertThat(rig.connect(0).call(create("/mine", PERSISTENT)).error()).isEqualTo(ErrorCode.OK);
   }
 
