@@ -103,6 +103,11 @@ We cannot go back to the three earlier stalls, but two causes gave seconds with 
 
 In both, the backlog outlasts its cause. We saw no sign of a cause in the store's own logic, but the script showed only four of the lines that each run logged.
 
+## A crash at the start
+
+`UpgradeTest` stopped a restarting node with "nothing is written after a torn end". The log of sections called itself open before its repair, on the thread that recovers it, and an early entry asked for a sync on the main loop in between.
+Nothing was written, and the next start was sound. It is now open only after the repair. In virtual time a task is never interrupted, so no fault test could find it.
+
 ## CPU
 
 It is still 41 to 44 µs for a write. These are shares of the three nodes at 90,000 writes a second, after 40 s of warming up. They overlap where one calls another.

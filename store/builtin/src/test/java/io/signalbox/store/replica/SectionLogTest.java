@@ -22,17 +22,45 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** What a node does for a peer that is catching up. */
+/** A log of sections that has just been recovered. */
 class SectionLogTest {
+  private final Simulation simulation = new Simulation(1);
+  private final Loop loop = simulation.newProcess().newLoop();
+  private final WriteAheadLog.Loops loops = new WriteAheadLog.Loops(loop, loop, loop, loop);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final SimulatedDisk disk = new SimulatedDisk(random);
+
   /** No real section has such runs: they stand here because any parsing of them would throw. */
+  private final Message.Hold hold =
+      new Message.Hold(1, 1, 0, 0, 1, ByteBuffer.wrap(new byte[] {-1}));
+
   @Test
   void itLeavesTheParsingToThePeer() {
-    Simulation simulation = new Simulation(1);
-    Loop loop = simulation.newProcess().newLoop();
-    var loops = new WriteAheadLog.Loops(loop, loop, loop, loop);
-    var random = new SplittableRandom(1);
-    var disk = new SimulatedDisk(random);
-    var hold = new Message.Hold(1, 1, 0, 0, 1, ByteBuffer.wrap(new byte[] {-1}));
+    SectionLog sections = afterACrash();
+    List<ByteBuffer> sent = new ArrayList<>();
+    loop.execute(() -> sections.recover(true));
+    loop.execute(() -> sections.findFrames(List.of(Section.idOf(hold)), sent::addAll));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(sent).containsExactly(hold.encode());
+  }
+
+  /** Another thread recovers it, and meanwhile the order log takes entries on the main loop. */
+  @Test
+  void anEarlyEntryMayComeWhileItsTornEndIsCutOff() {
+    SectionLog sections = afterACrash();
+    disk.onSync(
+        () -> {
+          loop.execute(() -> sections.syncFor(1));
+          simulation.runFor(Duration.ofMillis(1));
+        });
+    sections.recover(true);
+
+    assertThat(sections.has(Section.idOf(hold))).isTrue();
+  }
+
+  /** The last process has logged one section, and has not ended its segment. */
+  private SectionLog afterACrash() {
     var wal = new WriteAheadLog("sections", disk, loops, 1 << 20, () -> {});
     wal.append(hold.encode());
     loop.execute(wal::sync);
@@ -42,12 +70,6 @@ class SectionLogTest {
     Layout layout = Planner.first(List.of(member), 3, 1);
     var hasher = new KeyHasher(1, layout);
     var context = new NodeContext(0, layout, hasher, StoreTuning.DEFAULT, disk, loop, null, random);
-    SectionLog sections = new SectionLog(context, loops, (_, _) -> {}, () -> {});
-    List<ByteBuffer> sent = new ArrayList<>();
-    loop.execute(() -> sections.recover(true));
-    loop.execute(() -> sections.findFrames(List.of(Section.idOf(hold)), sent::addAll));
-    simulation.runFor(Duration.ofSeconds(1));
-
-    assertThat(sent).containsExactly(hold.encode());
+    return new SectionLog(context, loops, (_, _) -> {}, () -> {});
   }
 }
