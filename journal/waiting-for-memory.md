@@ -6,7 +6,7 @@
 
 A write of the main job cost the servers about 100 µs and 10.2 kB of garbage, and the goals were 84 µs and 4 kB. [Two rounds of trimming](the-ledger-of-a-write.md) had found no slow method. We looked for a cost in the structure.
 
-**There is none that is large. Half is TCP, and much of the rest is waiting for memory.** Three small changes were kept, and both goals are missed.
+**There is none that is large. Half is TCP, and much of the rest is waiting for memory.** Three small changes were kept. The full job on the EPYC shows no gain from them, and both goals are missed.
 
 ## How to see one microsecond
 
@@ -56,6 +56,24 @@ A turn's system calls empty a core's own cache. So whatever a request touched in
 | **Compiled code on huge pages.** The launcher had asked for them only where the heap could have them too. | In two runs the loops took 4% and 2% less. Their time in user mode fell by 6% in the second, and by 6% and none in two clusters on the EPYC. The store and the generator have the option too, and were not measured. |
 | **A turn's links are prefetched,** 32 at a time and one reference deeper in each pass, before they are read and before they send. | 3.4 ± 0.9 µs in one run, and 1.2 ± 0.8 in a longer one. |
 | **A session remembers the last watch that it looked up.** An event, the read that follows and its answer each went from the map to its table, an entry, the watch, the path and its bytes. | 1.4 ± 0.9 µs, and 1.2 ± 0.6. |
+
+### All three, on the full job
+
+f6c633e6 took three turns with itself less those three changes, on 32 EPYC cores that ran nothing else. No stage counted as quiet, and no answer was wrong.
+
+    bin/measure signalbox --limit 80 --rates 100000
+
+| At 100,000 a second | Without | With |
+|---|---|---|
+| The servers' µs for a write | 118 / 111 / 115 | 125 / 112 / 114 |
+| The store's | 44.3 / 43.1 / 43.2 | 46.4 / 44.3 / 40.9 |
+| The generator's | 59.4 / 56.8 / 58.1 | 64.4 / 59.1 / 57.2 |
+| Write p99, ms | 48 / 39 / 27 | 210 / 34 / 50 |
+| Stolen cores | 0.33 / 0.03 / 0.12 | 3.4 / 0.10 / 0.03 |
+| A sync, ms | 2.3 / 0.8 / 0.8 | 1.8 / 0.8 / 3.0 |
+
+**That shows no gain.** The Xeon's figures would make about 5 µs, which is less than the runs differ, so it may also be that the EPYC gains nothing. The changes stay because they are small, and each gained in two runs on the Xeon.
+To settle it, run the switches on a quiet EPYC for two minutes, at a rate that the cluster holds.
 
 ## What was not
 
