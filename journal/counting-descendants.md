@@ -27,7 +27,7 @@ These are single runs of `count:4:50000` and `counttree:4:10:4`, on eight crowde
 | After, on 32 cores without other work | 73 | 24 + 26 | 220 | 8 + 8 |
 | ZooKeeper there, with about 250,000 znodes in all | 437 | 40 | 570 | 27 |
 
-Memory no longer grows with the subtree, so the limit is now a million znodes. That is what the time allows, since a version lasts 5 s.
+Memory no longer grows with the subtree, so the limit is now a million znodes. That is what the time allows, since a version lasts 5 s: a tree of 980,199 took 1.4 s on crowded cores.
 
 ## The floor
 
