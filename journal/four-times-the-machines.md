@@ -63,3 +63,27 @@ That was past the 12 s after which clients hang up, so all 120,000 reconnected a
 ## The second question: fewer packets
 
 A server sends to every store node at least every 4 ms, even while an answer takes ten times as long. Would a gap that grows with the answers' time win back what the tunnels take? Only machines whose packets are dear can tell. So both sizes run again, with and without [that change](four-times-the-machines-wider-gap.patch), in turn on the same machines.
+
+This is 18aff2e7 on a second set of machines, with one run of each. Three of the six servers were starved or slow, and fell behind at 100,000 already.
+
+| Most acknowledged | As it is | With the wider gap |
+|---|---|---|
+| 3 data nodes, 6 servers | 122,280 | 138,660 |
+| 12 data nodes, 24 servers | 383,840 | 389,111 |
+| Ratio | **3.1** | 2.8 |
+| Large, at 320,000: a server's cores for us, and for the tunnels and kernel | 1.43, 1.43 | 1.34, 1.39 |
+| There, the write p50 and the bare trip's, ms | 168, 10.2 | 188, 8.1 |
+
+No answer was wrong, and no session expired. **The wider gap was not kept:** the large cluster gained 1%, which is less than two runs differ by. The small one's 13% may be real, but that run came second and lost less to the host.
+
+Both sizes carried 12 to 16% less than on the first machines. The code had changed too, so these runs cannot say which of the two did that.
+
+## What is left
+
+The goal of 3.4 is missed. What we know of the gap is on the servers' machines, and not in the store: the busiest znodes' conflicts and forwarding, which grow with the whole rate, and the hosts, which starve some of 24 machines at any time. Sessions stayed where they began, since `server.rebalance` is off by default, so a starved server's backlog was not shared.
+
+## Wrong guesses
+
+That six servers would saturate near 85,000, as 0.5's figures suggested. The first run offered up to 135,000, and never saturated them.
+
+That the packets to the store were most of what a large cluster's server pays extra.

@@ -18,7 +18,7 @@ import java.util.UUID;
  * needs namespaces of its own for the network, the mounts and the processes, and ends with those.
  */
 final class ControlPlane {
-  static final String SUBNET = "10.77.0.";
+  static final String SUBNET = "10.231.0.";
   static final String HOST = SUBNET + 1;
   static final String BRIDGE = "pods";
   static final int PORT = 6443;
