@@ -64,7 +64,7 @@ That was past the 12 s after which clients hang up, so all 120,000 reconnected a
 
 A server sends to every store node at least every 4 ms, even while an answer takes ten times as long. Would a gap that grows with the answers' time win back what the tunnels take? Only machines whose packets are dear can tell. So both sizes run again, with and without [that change](four-times-the-machines-wider-gap.patch), in turn on the same machines.
 
-This is 18aff2e7 on a second set of machines, with one run of each. Three of the six servers were starved or slow, and fell behind at 100,000 already.
+This is 18aff2e7 on a second set of machines, with one run of each. At 100,000, two of the six servers already had only 0.4 of a core idle.
 
 | Most acknowledged | As it is | With the wider gap |
 |---|---|---|
