@@ -711,3 +711,4 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [Trying to break the fixes of 0.6](trying-to-break-the-fixes-of-0-6.md) on real processes: what held, and what did not
 - [Two tests of resumption passed by luck](bug-two-resumptions-were-lucky.md)
 - [Two defects at the seams planted nothing](bug-two-seam-defects-planted-nothing.md) once subscribers had moved
+- [Following the new guides](following-the-new-guides.md): a forgotten slash, a wrong yes, and what held
