@@ -202,6 +202,7 @@ The new store is among [the shaping decisions](#the-decisions-that-shaped-the-sy
 - [A tarball with its own Java](release.md), and no test code on a node
 - [Finding a lock's holder](console.md): the web console reads the store, then asks the servers
 - [Why was it slow?](why-was-it-slow.md): each request marks its stages for nothing, and the store is asked afterwards
+- [A day in the console](a-day-in-the-console.md): one server records the cluster, and all keep a copy
 - [Alerts, a dashboard and a reference](alerts-and-reference.md) that cannot go stale
 - [An exact count of nodes](counting-nodes.md), for one atomic add
 - [Reloading certificates](reloading-certificates.md) without risking a node

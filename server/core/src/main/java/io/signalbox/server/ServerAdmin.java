@@ -12,14 +12,17 @@ import io.signalbox.server.lifecycle.Admission;
 import io.signalbox.server.lifecycle.ConnectionRegistry;
 import io.signalbox.server.limits.Detour;
 import io.signalbox.server.limits.StoreAlarm;
+import io.signalbox.server.peers.Inquiry;
 import io.signalbox.server.peers.PeerPort;
 import io.signalbox.server.peers.RoomKeeper;
 import io.signalbox.server.peers.RosterKeeper;
 import io.signalbox.server.peers.ServerReport;
+import io.signalbox.server.peers.Servers;
 import io.signalbox.server.quota.ArchiveBacklog;
 import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.report.LoadQuery;
+import io.signalbox.server.report.Past;
 import io.signalbox.server.report.ServerStatus;
 import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.report.TreeSizeEstimator;
@@ -38,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +89,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
   private boolean isInCensus;
   private @Nullable SlowLog slowLog;
   private volatile List<ServerMember> members = List.of();
+  private volatile Optional<Past> past = Optional.empty();
   private volatile String name;
   private volatile String version = "unknown";
 
@@ -162,6 +167,28 @@ public final class ServerAdmin implements PeerPort.Reporter {
     if (slowLog != null) {
       slowLog.noteTick();
     }
+  }
+
+  /** The process keeps this up to date, if it has a console. */
+  public void setPast(Past next) {
+    past = Optional.of(next);
+  }
+
+  @Override
+  public Optional<Past> past() {
+    return past;
+  }
+
+  /** What those of the servers that answer have recorded after that time. */
+  public CompletableFuture<List<Past>> askForPast(List<ServerMember> asked, long afterMillis) {
+    Servers servers = new Servers(others.getLast(), network);
+    return CompletableFuture.completedFuture(asked)
+        .thenComposeAsync(it -> servers.askForPast(it, afterMillis), servers.loop())
+        .thenApply(all -> all.byServer().values().stream().map(Inquiry.Reply::givenPast).toList());
+  }
+
+  public boolean hasTicked() {
+    return !members.isEmpty();
   }
 
   /** As of the last tick. Any thread may ask. */

@@ -619,6 +619,45 @@ class InspectorTest {
     assertThat(answer(() -> inspector.node(STRANGER, "/dir", "10199")).next()).isEmpty();
   }
 
+  @Test
+  void sessionsWatchersAndALocksQueueComeInPagesThatLeaveNobodyOut() {
+    first.must(create("/lock", PERSISTENT));
+    for (int i = 0; i < 250; i++) {
+      rig.connect(i % 10 / 9).must(get("/lock", true), create("/lock/n-", EPHEMERAL | SEQUENTIAL));
+    }
+
+    Answers.Sessions head = answer(() -> inspector.sessions(STRANGER, ""));
+    String last = head.sessions().getLast().connection().address();
+    Answers.Sessions rest = answer(() -> inspector.sessions(STRANGER, "", last));
+    assertThat(List.of(rest.count(), rest.earlier(), rest.sessions().size()))
+        .containsExactly(253, 200, 53);
+    assertThat(rest.sessions()).allMatch(it -> it.connection().address().compareTo(last) > 0);
+
+    Answers.Watchers some = answer(() -> inspector.watchers(STRANGER, "/lock"));
+    String after = some.watchers().getLast().connection().address();
+    assertThat(answer(() -> inspector.watchers(STRANGER, "/lock", after)).watchers()).hasSize(50);
+
+    assertThat(answer(() -> inspector.lock(STRANGER, "/lock", 200)).contenders())
+        .hasSize(50)
+        .noneMatch(Answers.Contender::holds)
+        .first()
+        .matches(it -> it.path().endsWith("200"));
+  }
+
+  @Test
+  void theClientsOfOneSubtreeAreToldApartWhileAnotherViewerCountsAll() {
+    first.make("/hot", "/hot/a", "/hotter");
+    keepSending(first, get("/hot/a", false));
+    keepSending(second, get("/hotter", false));
+    var query = new LoadQuery(LoadQuery.By.SESSION, Load.Measure.REQUESTS, "/hot");
+    var all = inspector.top(STRANGER, new LoadQuery(query.by(), query.measure()), 9);
+
+    assertThat(answer(() -> inspector.top(STRANGER, query, 9)).rows())
+        .extracting(Top.Row::name)
+        .containsExactly(id(first));
+    assertThat(answer(() -> all).rows()).hasSize(2);
+  }
+
   private void createChildren(String path, int count) {
     first.must(
         IntStream.range(0, count)

@@ -10,16 +10,22 @@ import io.signalbox.cli.http.Response;
 import io.signalbox.cli.inspect.HealthJudge;
 import io.signalbox.cli.inspect.Questions;
 import io.signalbox.cli.inspect.StoreSummary;
+import io.signalbox.server.ServerAdmin;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.auth.PasswordCheck;
 import io.signalbox.server.inspect.Overview;
+import io.signalbox.server.inspect.Slowest;
 import io.signalbox.server.peers.InspectionFailure;
 import io.signalbox.server.report.Load;
 import io.signalbox.server.report.LoadQuery;
+import io.signalbox.server.report.Past;
+import io.signalbox.server.slow.Cause;
+import io.signalbox.server.slow.SlowQuery;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +45,7 @@ public final class Console {
   private static final int MAX_QUESTIONS_AT_ONCE = 8;
 
   private static final int MAX_BUSIEST = 30;
+  private static final int MAX_SLOWEST = 50;
 
   private static final String SCRIPT = "text/javascript; charset=utf-8";
 
@@ -58,6 +65,8 @@ public final class Console {
           SCRIPT,
           "overview.js",
           SCRIPT,
+          "past.js",
+          SCRIPT,
           "pages.js",
           SCRIPT);
 
@@ -69,9 +78,13 @@ public final class Console {
 
   private record Front(HealthJudge.Verdict verdict, Overview overview, StoreSummary store) {}
 
+  /** The page goes by the server's clock, since a browser's may be wrong. */
+  private record Recent(long nowMillis, List<Past.Point> points, List<Past.Event> events) {}
+
   private record Failure(String error) {}
 
   private final String cluster;
+  private final ServerAdmin server;
   private final Logins logins;
   private final Supplier<Questions> questions;
   private final Semaphore room = new Semaphore(MAX_QUESTIONS_AT_ONCE);
@@ -79,7 +92,11 @@ public final class Console {
   private final HealthJudge judge = new HealthJudge(System::nanoTime);
 
   public Console(
-      Configuration configuration, Supplier<PasswordCheck> users, Supplier<Questions> questions) {
+      Configuration configuration,
+      Supplier<PasswordCheck> users,
+      Supplier<Questions> questions,
+      ServerAdmin server) {
+    this.server = server;
     this.cluster = configuration.get(Settings.CLUSTER_NAME);
     this.logins =
         new Logins(
@@ -95,6 +112,11 @@ public final class Console {
     return configuration.get(SecuritySettings.SERVER_TLS_DIR).isEmpty()
         || configuration.get(SecuritySettings.SERVER_ALLOW_PLAINTEXT)
         || !configuration.get(SecuritySettings.SERVER_REQUIRE_CERTIFICATE);
+  }
+
+  /** What keeps the past. Run it about once a second. */
+  public Runnable newRecorder() {
+    return new Recorder(server, questions, judge);
   }
 
   public Response answer(Request request) {
@@ -170,6 +192,13 @@ public final class Console {
     return switch (request.path()) {
       case "/api/hello" -> new Greeting(cluster, Version.text(), viewer.name());
       case "/api/overview" -> front(ids);
+      case "/api/past" -> {
+        long nowMillis = System.currentTimeMillis();
+        Past past =
+            server.past().orElse(Past.NONE).after(nowMillis - 1000L * number(request, "seconds"));
+        yield new Recent(nowMillis, past.points(), past.events());
+      }
+      case "/api/slow" -> slowest(request, ids);
       case "/api/limits" -> questions.get().ask(it -> it.restrictions(ids));
       case "/api/node" -> questions.get().ask(it -> it.node(ids, path, request.parameter("after")));
       case "/api/place" ->
@@ -179,16 +208,56 @@ public final class Console {
         var query =
             new LoadQuery(
                 choice(request, "by", LoadQuery.By.SESSION),
-                choice(request, "sort", Load.Measure.REQUESTS));
+                choice(request, "sort", Load.Measure.REQUESTS),
+                path.isEmpty() ? null : path);
         yield questions.get().ask(it -> it.top(ids, query, MAX_BUSIEST));
       }
       case "/api/sessions" ->
-          questions.get().ask(it -> it.sessions(ids, request.parameter("search")));
-      case "/api/lock" -> questions.get().ask(it -> it.lock(ids, path));
-      case "/api/watchers" -> questions.get().ask(it -> it.watchers(ids, path));
-      case "/api/session" -> questions.get().ask(it -> it.session(ids, request.parameter("id")));
+          questions
+              .get()
+              .ask(it -> it.sessions(ids, request.parameter("search"), request.parameter("after")));
+      case "/api/lock" -> questions.get().ask(it -> it.lock(ids, path, number(request, "skip")));
+      case "/api/watchers" ->
+          questions.get().ask(it -> it.watchers(ids, path, request.parameter("after")));
+      case "/api/session" ->
+          questions
+              .get()
+              .ask(
+                  it ->
+                      it.session(
+                          ids,
+                          request.parameter("id"),
+                          number(request, "ephemerals"),
+                          number(request, "watches")));
       default -> throw new Refusal(Refusal.NOT_FOUND, "there is no such question");
     };
+  }
+
+  private Slowest slowest(Request request, Credentials viewer) {
+    int skipped = Math.min(number(request, "skip"), SlowQuery.MAX_LISTED);
+    long until = 1000 * longNumber(request, "until");
+    long fromMillis =
+        (until == 0 ? System.currentTimeMillis() : until) - 1000L * number(request, "seconds");
+    var query =
+        new SlowQuery(
+            fromMillis,
+            until == 0 ? Long.MAX_VALUE : until,
+            request.parameter("cause").isEmpty() ? null : choice(request, "cause", Cause.STORE),
+            skipped + MAX_SLOWEST);
+    return questions.get().ask(it -> it.slowest(viewer, query, skipped));
+  }
+
+  private static int number(Request request, String name) {
+    return (int) Math.min(Integer.MAX_VALUE / 2, longNumber(request, name));
+  }
+
+  /** Zero if it is not given. */
+  private static long longNumber(Request request, String name) {
+    String given = request.parameter(name);
+    if (!given.matches("\\d{0,12}")) {
+      throw new Refusal(Refusal.BAD_REQUEST, "'" + name + "' cannot be '" + given + "'");
+    }
+    return given.isEmpty() ? 0 : Long.parseLong(given);
   }
 
   private Front front(Credentials viewer) {

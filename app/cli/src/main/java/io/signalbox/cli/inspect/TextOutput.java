@@ -175,10 +175,12 @@ public final class TextOutput {
                 session.id(),
                 stateOf(session),
                 age(session.timeoutMillis()),
-                session.hasMoreEphemerals() ? "more than " : "",
-                count(session.ephemerals().size(), "ephemeral node"))
+                session.ephemeralCount().isEmpty() ? "more than " : "",
+                count(
+                    session.ephemeralCount().orElse(session.ephemerals().size()), "ephemeral node"))
         + facts
         + ephemerals
+        + rest(session.ephemeralCount().orElse(0), session.ephemerals().size())
         + watches
         + rest(session.watchCount(), session.watches().size());
   }

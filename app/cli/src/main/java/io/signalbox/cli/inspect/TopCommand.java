@@ -47,6 +47,12 @@ public final class TopCommand implements Callable<Integer> {
   private Load.Measure measure = Load.Measure.REQUESTS;
 
   @Option(
+      names = "--path",
+      paramLabel = "PATH",
+      description = "Count only the requests for this path and all below it.")
+  private @Nullable String path;
+
+  @Option(
       names = "--limit",
       paramLabel = "N",
       converter = Positive.class,
@@ -68,7 +74,7 @@ public final class TopCommand implements Callable<Integer> {
             && !asking.json
             && System.console() instanceof java.io.Console it
             && it.isTerminal();
-    LoadQuery query = new LoadQuery(by, measure);
+    LoadQuery query = new LoadQuery(by, measure, path == null ? null : Questions.path(path));
     return Questions.lend(
         asking.configuration(),
         questions -> {

@@ -3,6 +3,7 @@
 import { age, card, element, hashOf, notice, update } from './elements.js';
 import { limitsPage, sizesPage, topPage } from './load.js';
 import { overviewPage } from './overview.js';
+import { pastPage, slowPage } from './past.js';
 import { lockPage, sessionPage, sessionsPage, treePage, watchersPage } from './pages.js';
 
 const REFRESH_MILLIS = 2000;
@@ -10,10 +11,12 @@ const PATIENCE_MILLIS = 12000;
 /** A page that is older than this says so. A question may wait two seconds for a dead node. */
 const STALE_MILLIS = 5000;
 const UNAUTHORIZED = 401;
-const TOO_MANY = 429;
+const FORBIDDEN = 403;
 
 const PAGES = {
   '': { show: overviewPage },
+  past: { show: pastPage },
+  slow: { show: slowPage },
   top: { show: topPage },
   limits: { show: limitsPage },
   du: { show: sizesPage, field: 'path', label: 'Path', usual: '/' },
@@ -36,6 +39,11 @@ let visit = 0;
 
 /** When the answers on the page came, if it has any. */
 let shownAt;
+
+/** Why they are not newer, if the last question failed. */
+let trouble;
+
+let clusterName;
 
 /** Names the present entry of the browser's history, once its page has been scrolled to where it was. */
 let scrolledEntry;
@@ -66,6 +74,7 @@ function showLogin(isOptional) {
   noteShown(undefined);
   sessionStorage.removeItem('login');
   account.hidden = true;
+  showTitle('Log in');
   const user = element('input', { name: 'user', autocomplete: 'username', required: '' });
   const password = element('input', { name: 'password', type: 'password', autocomplete: 'current-password' });
   const complaint = element('div', { role: 'alert' });
@@ -95,12 +104,16 @@ function showLogin(isOptional) {
 
 async function greet() {
   const { cluster, version, user } = await ask('hello');
-  document.title = `${cluster} · Signalbox`;
+  clusterName = cluster;
   document.querySelector('#cluster').textContent = cluster;
   document.querySelector('footer').textContent = `Signalbox ${version}. The console only reads.`;
   account.hidden = false;
   account.textContent = user ? `Log out ${user}` : 'Log in';
   account.onclick = user ? () => { sessionStorage.removeItem('login'); route(); } : () => showLogin(true);
+}
+
+function showTitle(...parts) {
+  document.title = [...parts, clusterName, 'Signalbox'].filter(Boolean).join(' · ');
 }
 
 /** Shows a page, and afresh if it is the present one. */
@@ -131,14 +144,16 @@ function searchForm(name, page, value) {
 
 function noteShown(at) {
   shownAt = at;
+  trouble = undefined;
   showStaleness();
 }
 
 function showStaleness() {
-  const isStale = shownAt !== undefined && Date.now() - shownAt > STALE_MILLIS;
+  const isStale = shownAt !== undefined && (trouble !== undefined || Date.now() - shownAt > STALE_MILLIS);
   main.classList.toggle('stale', isStale);
   staleness.hidden = !isStale;
-  staleness.querySelector('span').textContent = isStale ? age(Date.now() - shownAt) : '';
+  staleness.querySelector('.why').textContent = trouble ?? 'This server does not answer.';
+  staleness.querySelector('.age').textContent = isStale ? age(Date.now() - shownAt) : '';
 }
 
 async function route() {
@@ -149,6 +164,13 @@ async function route() {
   const page = Object.hasOwn(PAGES, name) ? PAGES[name] : PAGES[''];
   const parameters = Object.fromEntries(new URLSearchParams(query));
   const content = element('div', { class: 'page' }, element('p', { class: 'empty' }, 'Asking…'));
+  let focused = main.contains(document.activeElement) && document.activeElement.name;
+  const refocus = () => {
+    const input = [...main.querySelectorAll('input')].find((each) => each.name === focused);
+    input?.focus({ preventScroll: true });
+    input?.setSelectionRange(input.value.length, input.value.length);
+    focused = !input && focused;
+  };
   document.querySelectorAll('nav a').forEach((link) => link.classList.toggle('here', link.dataset.page === (page.within ?? name)));
   if (page.field) {
     parameters[page.field] ||= page.usual ?? '';
@@ -156,26 +178,38 @@ async function route() {
   } else {
     main.replaceChildren(content);
   }
+  refocus();
+  const title = [parameters[page.field] || parameters.id || parameters.path, document.querySelector('nav .here')?.textContent ?? 'Overview'];
+  showTitle(...title);
   for (let greeted = false, isFinal = false; thisVisit === visit && !isFinal;) {
     let shown;
     try {
       if (!greeted) {
         await greet();
         greeted = true;
+        if (thisVisit === visit) showTitle(...title);
       }
       shown = await page.show(ask, parameters, () => { isFinal = true; });
     } catch (failure) {
       if (failure.status === UNAUTHORIZED && thisVisit === visit) {
         showLogin(sessionStorage.getItem('login') !== null);
       }
-      // A busy console has not said that the last answer is wrong, and the page shows that one's age.
-      shown = failure.status === TOO_MANY && shownAt !== undefined ? undefined : [notice('bad', sentence(failure))];
+      // The last answer stays, with its age, unless the viewer may no longer see it.
+      if (thisVisit === visit && (shownAt === undefined || failure.status === FORBIDDEN)) {
+        update(content, [notice('bad', sentence(failure))]);
+        noteShown(undefined);
+      } else if (thisVisit === visit) {
+        trouble = sentence(failure);
+        showStaleness();
+      }
     }
     if (shown && thisVisit === visit) {
       // A part that is absent keeps its place, so that those after it stay as they are.
       update(content, shown.map((part) => part || new Comment()));
       noteShown(isFinal ? undefined : Date.now());
       if (!scrolledEntry) restoreScroll();
+      refocus();
+      focused = false;
     }
     do {
       await new Promise((wake) => setTimeout(wake, REFRESH_MILLIS));

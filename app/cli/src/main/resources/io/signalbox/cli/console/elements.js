@@ -56,6 +56,8 @@ export const sessionLink = (id) => (id ? link('session', { id }, code(id)) : dim
 /** A path whose load is hidden stands for those of its children that the viewer may not read. */
 export const busyPath = (path, isHidden) => [isHidden && [badge('plain', 'hidden by ACLs'), dim(' below ')], pathLink(path)];
 
+export const whoLink = (path) => element('span', { class: 'aside' }, link('top', { path }, 'Who?'));
+
 export const users = (connection) =>
   (connection?.ids.length ? connection.ids.map((id) => element('div', {}, code(id))) : dim('–'));
 
@@ -63,6 +65,26 @@ export const gaps = ({ unanswered, missing = [] }) => unanswered.length + missin
   && notice('warn', `Could not ask the servers at ${[...unanswered, ...missing].join(', ')}, so their connections are left out.`);
 
 export const rest = (all, shown) => all > shown && empty(`And ${number(all - shown)} more.`);
+
+/**
+ * Where a page is in a list, and the ways to others. The total may be unknown. Each way is the
+ * parameters that lead there, or false.
+ */
+export function pager(page, { before, shown, total }, { first, previous, next }) {
+  return (before > 0 || Boolean(next)) && element('div', { class: 'paging' },
+    dim(shown > 0 ? `${number(before + 1)} to ${number(before + shown)}${total === undefined ? '' : ` of ${number(total)}`}` : 'There are no more.'),
+    before > 0 && link(page, first, 'First page'),
+    before > 0 && previous && link(page, previous, '← Previous page'),
+    next && link(page, next, 'Next page →'));
+}
+
+/** For a list whose page is named by one parameter, which counts what comes before it. */
+export function numberedPager(page, parameters, name, size, total, hasMore = false) {
+  const before = Number(parameters[name] ?? 0);
+  const at = (place) => ({ ...parameters, [name]: Math.max(0, place) });
+  return pager(page, { before, shown: Math.min(size, (total ?? Infinity) - before), total },
+    { first: at(0), previous: at(before - size), next: (hasMore || before + size < total) && at(before + size) });
+}
 
 /** Each part is its share of the whole bar, and its class. */
 export const bar = (...parts) => element('div', { class: 'bar' }, parts.map(([share, style]) => {
@@ -79,18 +101,18 @@ export const views = (all) => element('div', { class: 'views' }, all.map(([text,
 export function heading(path, here) {
   const names = path.split('/').slice(1).filter(Boolean);
   const part = (depth, text) => link(here === 'du' ? here : 'tree', { path: `/${names.slice(0, depth).join('/')}` }, code(text));
-  const pages = { tree: 'Node', du: 'Its size', lock: 'As a lock', watchers: 'Who watches it' };
+  const pages = { tree: 'Node', du: 'Its size', lock: 'As a lock', watchers: 'Who watches it', top: 'Who uses it' };
   return element('div', { class: 'heading' },
     element('h1', {}, part(0, '/'), names.flatMap((name, i) => [i > 0 && code('/'), part(i + 1, name)])),
     views(Object.entries(pages).map(([page, text]) => [text, page === here, page, { path }])));
 }
 
-/** A heading that begins with '>' is that of a column of numbers. */
+/** A heading with '>' in front is that of a column of numbers, and one with '~' of one that a phone leaves out. */
 export function table(headings, rows) {
-  const cell = (tag, column, content) =>
-    element(tag, headings[column].startsWith('>') ? { class: 'number' } : {}, content);
+  const styles = headings.map((text) => [/^~?>/.test(text) && 'number', text.startsWith('~') && 'wide'].filter(Boolean).join(' '));
+  const cell = (tag, column, content) => element(tag, styles[column] ? { class: styles[column] } : {}, content);
   return element('div', { class: 'scroll' }, element('table', {},
-    element('thead', {}, element('tr', {}, headings.map((text, i) => cell('th', i, text.replace(/^>/, ''))))),
+    element('thead', {}, element('tr', {}, headings.map((text, i) => cell('th', i, text.replace(/^[~>]+/, ''))))),
     element('tbody', {}, rows.map((row) => element('tr', {}, row.map((each, i) => cell('td', i, each)))))));
 }
 

@@ -1,7 +1,7 @@
 // The pages that say who uses the cluster: its busiest clients and paths, its largest subtrees, and whom it holds back.
 import {
   age, badge, bar, busyPath, card, code, count, dim, element, empty, gaps, heading, link, millis, moment, notice,
-  number, pathLink, rest, sessionLink, size, table, users, views,
+  number, pathLink, rest, sessionLink, size, table, users, views, whoLink,
 } from './elements.js';
 
 const MEASURES = ['requests', 'writes', 'reads', 'bytes', 'watches', 'events'];
@@ -17,26 +17,29 @@ const NAMES = {
   ],
   address: ({ name }) => [searchLink(name)],
   user: ({ name }) => [name ? searchLink(name) : dim('not logged in')],
-  path: ({ name, isHidden }) => [busyPath(name, isHidden)],
+  path: ({ name, isHidden }) => [[busyPath(name, isHidden), !isHidden && whoLink(name)]],
 };
 
-export async function topPage(ask, { by = 'session', sort = 'requests' }) {
-  const top = await ask('top', { by, sort });
+export async function topPage(ask, { by = 'session', sort = 'requests', path = '' }) {
+  const top = await ask('top', { by, sort, path });
+  const scope = path ? { path } : {};
   const kind = top.by.toLowerCase();
-  const headings = [capitalised(kind), ...(kind === 'session' ? ['Client', 'User'] : []), 'Share'];
+  const headings = [capitalised(kind), ...(kind === 'session' ? ['~Client', '~User'] : []), '~Share'];
   const row = (each) => [
     ...NAMES[kind](each), bar([each[sort] / top.total[sort], 'writes']),
     ...MEASURES.map((measure) => (measure === 'bytes' ? size : number)(each[measure])),
   ];
   return [
+    path && heading(path, 'top'),
     element('div', { class: 'heading' },
-      views(Object.keys(NAMES).map((each) => [`By ${each}`, each === kind, 'top', { by: each, sort }])),
-      views(MEASURES.map((each) => [capitalised(each), each === sort, 'top', { by, sort: each }]))),
+      views(Object.keys(NAMES).map((each) => [`By ${each}`, each === kind, 'top', { ...scope, by: each, sort }])),
+      views(MEASURES.map((each) => [capitalised(each), each === sort, 'top', { ...scope, by, sort: each }]))),
     gaps(top),
-    card(`${gaps(top) ? 'The other' : 'All'} clients, a second: ${count(top.total.writes, 'write')}, ${count(top.total.reads, 'read')} and ${size(top.total.bytes)}`,
+    card(`${gaps(top) ? 'The other' : 'All'} clients${path && ' of this subtree'}, a second: ${count(top.total.writes, 'write')}, ${count(top.total.reads, 'read')} and ${size(top.total.bytes)}`,
       top.rows.length === 0
         ? empty(`There were no ${sort} in the last second.`)
-        : table([...headings, ...MEASURES.map((each) => `>${capitalised(each)}/s`)], top.rows.map(row)),
+        : element('div', { class: 'fits' },
+          table([...headings, ...MEASURES.map((each) => `${each === sort ? '' : '~'}>${capitalised(each)}/s`)], top.rows.map(row))),
       kind === 'path' && element('p', { class: 'note plain' }, "A path's figures include all that is below it.")),
   ];
 }
@@ -79,6 +82,6 @@ export async function sizesPage(ask, { path }, finish) {
       sizes.childCount === 0 ? empty('It has no children.') : table(['Child', '>Nodes', '', '>Data', ''], sizes.children.map(row)),
       rest(sizes.childCount, sizes.children.length),
       sizes.isComplete && element('p', { class: 'note plain' },
-        `Added up at ${new Date().toLocaleTimeString()}, in ${age(sizes.tookMillis)}. Press Show to do so again.`)),
+        `Added up at ${moment(Date.now())}, in ${age(sizes.tookMillis)}. Press Show to do so again.`)),
   ];
 }

@@ -1,10 +1,10 @@
-// The cluster's health, layout and load. The charts hold what this tab has seen since it was opened.
+// The cluster's health, layout and load.
 import {
-  age, badge, bar, busyPath, card, code, count, dim, element, empty, link, millis, notice, number, shape, table,
+  age, badge, bar, busyPath, card, code, count, dim, element, empty, link, millis, notice, number, table, whoLink,
 } from './elements.js';
+import { charts } from './past.js';
 
-const CHART_MILLIS = 120_000;
-const MAX_GAP_MILLIS = 10_000;
+const CHART_SECONDS = 900;
 const MAX_HOT_PATHS = 6;
 
 const SERVER_STATES = {
@@ -14,27 +14,21 @@ const SERVER_STATES = {
   WITHOUT_STORE: ['bad', 'has lost the store'],
 };
 
-let history = [];
-
 export async function overviewPage(ask) {
   const { verdict, overview, store } = await ask('overview');
-  const now = Date.now();
-  history = history.filter((point) => now - point.at <= CHART_MILLIS);
-  if (overview.servers.length > 0) history.push({ at: now, ...overview });
+  const past = await ask('past', { seconds: CHART_SECONDS });
+  const { writes, reads } = overview;
+  const live = overview.servers.length === 0 ? [] : [{
+    atMillis: past.nowMillis, writes: writes.perSecond, reads: reads.perSecond,
+    writeP50: writes.p50Millis, writeP99: writes.p99Millis, readP50: reads.p50Millis, readP99: reads.p99Millis,
+  }];
+  const troubles = past.events.filter((event) => event.tone === 'warn' || event.tone === 'bad').length;
   return [
     notice(verdict.tone.toLowerCase(), element('b', {}, `${verdict.headline} `), verdict.facts.join(' ')),
     ...tiles(overview),
-    element('div', { class: 'pair' },
-      chart('Requests a second', number, [
-        ['writes', 'writes', (point) => point.writes.perSecond],
-        ['reads', 'reads', (point) => point.reads.perSecond],
-      ]),
-      chart('Latency in ms', (value) => +value.toFixed(2), [
-        ['write p99', 'writes', (point) => point.writes.p99Millis],
-        ['write p50', 'writes median', (point) => point.writes.p50Millis],
-        ['read p99', 'reads', (point) => point.reads.p99Millis],
-        ['read p50', 'reads median', (point) => point.reads.p50Millis],
-      ])),
+    charts([...past.points, ...live], past.nowMillis, CHART_SECONDS),
+    troubles > 0 && element('p', { class: 'dim' }, 'There was trouble in the last 15 minutes. See ',
+      link('past', {}, 'what happened'), ', and ', link('slow', {}, 'what was slow'), '.'),
     serversCard(overview),
     element('div', { class: 'pair' }, storeCard(store), hotPathsCard(overview)),
   ];
@@ -57,34 +51,6 @@ function tiles({ servers, unanswered, missing, tree, reads, writes, delays }) {
     delays.perSecond > 0 && ['Some requests wait for ', link('limits', {}, 'limits'), `: p99 ${millis(delays.p99Millis)}.`],
   ].filter(Boolean);
   return [all, remarks.length > 0 && element('p', { class: 'dim' }, remarks.map((remark) => [remark, ' ']))];
-}
-
-/** The least of 1, 2, 4, 6, 8 and 10 times a power of ten that is no lower than the value. */
-function roundUp(value) {
-  const power = 10 ** Math.floor(Math.log10(value));
-  return [1, 2, 4, 6, 8, 10].find((step) => step * power >= value) * power;
-}
-
-/** Each series is its name, its classes, and how to get its value from a point of the history. */
-function chart(title, format, series) {
-  const [left, right, top, bottom] = [52, 592, 10, 140];
-  const highest = roundUp(Math.max(2, ...series.flatMap(([, , value]) => history.map(value))));
-  const x = (at) => right - ((Date.now() - at) / CHART_MILLIS) * (right - left);
-  const y = (value) => bottom - (value / highest) * (bottom - top);
-  const line = (value) => history.map((point, i) => {
-    const follows = i > 0 && point.at - history[i - 1].at < MAX_GAP_MILLIS;
-    return `${follows ? 'L' : 'M'}${x(point.at)} ${y(value(point))}h0`;
-  }).join('');
-  return card(
-    [title, element('span', { class: 'legend' }, series.map(([name, style]) => element('span', { class: style }, name)))],
-    shape('svg', { class: 'chart', viewBox: '0 0 604 164', role: 'img', 'aria-label': title },
-      [0, 0.5, 1].flatMap((share) => [
-        shape('line', { x1: left, x2: right, y1: y(share * highest), y2: y(share * highest) }),
-        shape('text', { x: left - 8, y: y(share * highest) + 4, 'text-anchor': 'end' }, format(share * highest)),
-      ]),
-      shape('text', { x: left, y: bottom + 18 }, '2 min ago'),
-      shape('text', { x: right, y: bottom + 18, 'text-anchor': 'end' }, 'now'),
-      series.map(([, style, value]) => shape('path', { class: style, d: line(value) }))));
 }
 
 function serversCard({ servers, unanswered, missing }) {
@@ -126,8 +92,8 @@ function hotPathsCard({ hotPaths: paths, tree }) {
   const share = (rate) => rate / (paths[0].reads + paths[0].writes);
   return card(['Hottest paths', link('top', {}, 'Who is busiest?')], paths.length === 0
     ? empty(tree ? 'No path was busy in the last second.' : 'Their ACLs cannot be read now.')
-    : table(['Path', '', '>Writes/s', '>Reads/s'], paths.slice(0, MAX_HOT_PATHS).map(({ path, isHidden, reads, writes }) => [
-      busyPath(path, isHidden), bar([share(writes), 'writes'], [share(reads), 'reads']),
+    : table(['Path', '~', '>Writes/s', '>Reads/s'], paths.slice(0, MAX_HOT_PATHS).map(({ path, isHidden, reads, writes }) => [
+      [busyPath(path, isHidden), !isHidden && whoLink(path)], bar([share(writes), 'writes'], [share(reads), 'reads']),
       number(writes), number(reads),
     ])));
 }

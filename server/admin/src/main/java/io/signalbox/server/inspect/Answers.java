@@ -65,8 +65,9 @@ public final class Answers {
    *
    * @param isLive false once it has been closed or has expired, while its nodes are being deleted
    * @param isEvicted whether it has been taken from its client, and lives only until it expires
-   * @param hasMoreEphemerals whether it owns more than were looked at
-   * @param watches the first that it holds, which are known only while it is connected
+   * @param hasMoreEphemerals whether more follow this page of 500
+   * @param ephemeralCount absent if they are too many to count
+   * @param watches a page of those that it holds, which are known only while it is connected
    * @param hidden how many of its ephemerals and watches are left out because of their ACLs
    * @param unchecked how many more are left out, since too many ACLs would have had to be read
    */
@@ -78,6 +79,7 @@ public final class Answers {
       Optional<Connection> connection,
       List<String> ephemerals,
       boolean hasMoreEphemerals,
+      Optional<Integer> ephemeralCount,
       List<Watch> watches,
       int watchCount,
       int hidden,
@@ -87,9 +89,11 @@ public final class Answers {
   /**
    * The connected sessions that some change to a path would notify.
    *
-   * @param count of them all, of which only the first may be listed
+   * @param count of them all, of which a page is listed
+   * @param earlier how many are on earlier pages
    */
-  public record Watchers(String path, List<Watcher> watchers, int count, List<String> unanswered) {}
+  public record Watchers(
+      String path, List<Watcher> watchers, int count, int earlier, List<String> unanswered) {}
 
   /**
    * One of those sessions. A watch may be on the path's parent, and a recursive one on any
@@ -102,9 +106,10 @@ public final class Answers {
   /**
    * The connected sessions that a search has found.
    *
-   * @param count of them all, of which only some may be listed
+   * @param count of them all, of which a page is listed
+   * @param earlier how many are on earlier pages
    */
-  public record Sessions(List<Found> sessions, int count, List<String> unanswered) {}
+  public record Sessions(List<Found> sessions, int count, int earlier, List<String> unanswered) {}
 
   /**
    * One of those sessions.

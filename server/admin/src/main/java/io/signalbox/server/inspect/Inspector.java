@@ -17,13 +17,11 @@ import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.rules.Rule;
 import io.signalbox.server.rules.Rules;
 import io.signalbox.server.rules.Subject;
-import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.keys.Watch;
 import io.signalbox.server.schema.nodes.Ids;
 import io.signalbox.server.schema.sessions.ServerMember;
-import io.signalbox.server.schema.sessions.SessionState;
 import io.signalbox.server.slow.SlowQuery;
 import io.signalbox.server.tree.LockOrder;
 import java.time.InstantSource;
@@ -38,6 +36,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * An operator's questions about a whole cluster. The store says what exists and who owns it, and
@@ -49,13 +48,10 @@ import java.util.stream.Collectors;
  * VisibleTree}.
  */
 public final class Inspector {
-  private static final int MAX_EPHEMERALS = 500;
   private static final int MAX_HOT_PATHS = 32;
 
   /** Something read from the store, and the servers as of the same version. */
   private record Seen<T>(T value, RollCall.Listed listed) {}
-
-  private record Owner(SessionState state, List<String> ephemerals) {}
 
   private record Located(String server, ConnectedSession session) {
     Answers.Connection connection() {
@@ -72,6 +68,7 @@ public final class Inspector {
   private final Lookups lookups;
   private final Servers servers;
   private final Sampler sampler;
+  private final Sampler recorder;
   private final InstantSource wallClock;
 
   /**
@@ -83,6 +80,7 @@ public final class Inspector {
     this.lookups = new Lookups(store, Tables.of(store.versionstamps()));
     this.servers = new Servers(loop, network);
     this.sampler = new Sampler(loop, lookups, servers, known);
+    this.recorder = new Sampler(loop, lookups, servers, known);
     this.wallClock = wallClock;
   }
 
@@ -101,10 +99,21 @@ public final class Inspector {
                     : paths.thenApply(all::with));
   }
 
+  /** One without paths, whose rates are those since this was last called, if that was lately. */
+  public CompletableFuture<Overview> overviewSinceLast() {
+    return recorder.overview();
+  }
+
   /** Has every server count its load for a second. */
   public CompletableFuture<Top> top(Credentials viewer, LoadQuery query, int limit) {
-    return lookups
-        .read(RollCall.Listed::in)
+    return look(
+            viewer,
+            tree -> {
+              if (query.path() instanceof String path) {
+                tree.requireNotForbidden(path);
+              }
+              return RollCall.Listed.in(tree.view());
+            })
         .thenCompose(listed -> top(viewer, query, limit, listed));
   }
 
@@ -165,6 +174,13 @@ public final class Inspector {
 
   /** See {@link SessionQuery#searching}. The empty text finds all. */
   public CompletableFuture<Answers.Sessions> sessions(Credentials viewer, String search) {
+    return sessions(viewer, search, "");
+  }
+
+  /** The page of them that follows a client's address. */
+  public CompletableFuture<Answers.Sessions> sessions(
+      Credentials viewer, String search, String after) {
+    SessionQuery query = SessionQuery.searching(search.strip()).from(after, 0);
     if (search.strip().matches("[\\p{XDigit}.:]*[.:][\\p{XDigit}.:]*/\\d*")
         && Subnet.parse(search.strip()).isEmpty()) {
       return CompletableFuture.failedFuture(
@@ -175,10 +191,8 @@ public final class Inspector {
         .read(RollCall.Listed::in)
         .thenCompose(
             listed ->
-                servers
-                    .askToSearch(listed.members(), search.strip())
-                    .thenApply(listed::withTheMissing))
-        .thenCompose(replies -> look(viewer, tree -> describeFound(tree, replies)));
+                servers.askToSearch(listed.members(), query).thenApply(listed::withTheMissing))
+        .thenCompose(replies -> look(viewer, tree -> describeFound(tree, after, replies)));
   }
 
   /** Begins to add up what is below each child of a node, and keeps the largest so many. */
@@ -213,7 +227,12 @@ public final class Inspector {
   }
 
   public CompletableFuture<Answers.Lock> lock(Credentials viewer, String path) {
-    return lookWithServers(viewer, tree -> LockQueue.of(tree, path))
+    return lock(viewer, path, 0);
+  }
+
+  /** The page of its queue that follows so many contenders. */
+  public CompletableFuture<Answers.Lock> lock(Credentials viewer, String path, int skipped) {
+    return lookWithServers(viewer, tree -> LockQueue.of(tree, path, skipped))
         .thenCompose(
             seen -> {
               Set<Long> sessions =
@@ -226,11 +245,25 @@ public final class Inspector {
   }
 
   public CompletableFuture<Answers.Session> session(Credentials viewer, String id) {
-    return lookWithServers(viewer, tree -> owner(tree.view(), TypedIds.parse(id)))
+    return session(viewer, id, 0, 0);
+  }
+
+  /** With the pages that follow so many of its ephemerals, and of its watches. */
+  public CompletableFuture<Answers.Session> session(
+      Credentials viewer, String id, int skippedEphemerals, int skippedWatches) {
+    // They may be too many to read at one version, and the page is then shown without their count.
+    return lookWithServers(
+            viewer, tree -> Owner.counted(tree.view(), TypedIds.parse(id), skippedEphemerals))
+        .exceptionallyCompose(
+            _ ->
+                lookWithServers(
+                    viewer, tree -> Owner.of(tree.view(), TypedIds.parse(id), skippedEphemerals)))
         .thenCompose(
             seen -> {
               long session = TypedIds.parse(id);
-              return askAll(seen.listed, new SessionQuery(Set.of(session), List.of(), true))
+              return askAll(
+                      seen.listed,
+                      new SessionQuery(Set.of(session), List.of(), true).from("", skippedWatches))
                   .thenCompose(
                       replies ->
                           look(
@@ -240,14 +273,22 @@ public final class Inspector {
 
   /** The node need not exist: clients may wait for it to be created. */
   public CompletableFuture<Answers.Watchers> watchers(Credentials viewer, String path) {
+    return watchers(viewer, path, "");
+  }
+
+  /** The page of them that follows a client's address. */
+  public CompletableFuture<Answers.Watchers> watchers(
+      Credentials viewer, String path, String after) {
     return lookWithServers(
             viewer,
             tree -> {
               tree.requireNotForbidden(path);
               return watchesOn(path);
             })
-        .thenCompose(seen -> askAll(seen.listed, new SessionQuery(Set.of(), seen.value, false)))
-        .thenCompose(replies -> look(viewer, tree -> describeWatchers(tree, path, replies)));
+        .thenCompose(
+            seen ->
+                askAll(seen.listed, new SessionQuery(Set.of(), seen.value, false).from(after, 0)))
+        .thenCompose(replies -> look(viewer, tree -> describeWatchers(tree, path, after, replies)));
   }
 
   public CompletableFuture<Answers.Restrictions> restrictions(Credentials viewer) {
@@ -319,11 +360,10 @@ public final class Inspector {
     return rows;
   }
 
-  private static Answers.Sessions describeFound(VisibleTree tree, Servers.Replies replies) {
+  private static Answers.Sessions describeFound(
+      VisibleTree tree, String after, Servers.Replies replies) {
     return new Answers.Sessions(
-        locate(replies).values().stream()
-            .sorted(Comparator.comparing(it -> it.session.address()))
-            .limit(SessionQuery.MAX_LISTED)
+        pageOf(replies, after)
             .map(
                 it ->
                     new Answers.Found(
@@ -332,39 +372,41 @@ public final class Inspector {
                         it.connection()))
             .toList(),
         matchesIn(replies),
+        earlierIn(replies),
         replies.unanswered());
+  }
+
+  /** A server of 0.5 always gives its first page. */
+  private static Stream<Located> pageOf(Servers.Replies replies, String after) {
+    return locate(replies).values().stream()
+        .filter(it -> it.session.address().compareTo(after) > 0)
+        .sorted(Comparator.comparing(it -> it.session.address()))
+        .limit(SessionQuery.MAX_LISTED);
+  }
+
+  private static int earlierIn(Servers.Replies replies) {
+    return replies.byServer().values().stream().mapToInt(it -> it.givenSessions().earlier()).sum();
   }
 
   private static int matchesIn(Servers.Replies replies) {
     return replies.byServer().values().stream().mapToInt(it -> it.givenSessions().count()).sum();
   }
 
-  private static Owner owner(ReadView view, long session) {
-    Tables tables = view.tables();
-    SessionState state = view.get(tables.sessions().state(session));
-    if (state == SessionState.NONE) {
-      throw new InspectionFailure(
-          InspectionFailure.Kind.NOT_FOUND,
-          "there is no session " + Ids.text(session) + ": it has ended, or never was");
-    }
-    return new Owner(state, view.get(tables.nodes().ephemerals(session, "", MAX_EPHEMERALS + 1)));
-  }
-
   private static Answers.Session describeSession(
       VisibleTree tree, long id, Owner owner, Servers.Replies replies) {
     Optional<Located> located = Optional.ofNullable(locate(replies).get(id));
-    List<String> owned = owner.ephemerals.stream().limit(MAX_EPHEMERALS).toList();
     List<Watch> held = located.map(it -> it.session.watches()).orElse(List.of());
-    VisibleTree.Sifted<String> ephemerals = tree.sift(owned, path -> path);
+    VisibleTree.Sifted<String> ephemerals = tree.sift(owner.page(), path -> path);
     VisibleTree.Sifted<Watch> watches = tree.sift(held, Watch::path);
     return new Answers.Session(
         Ids.text(id),
-        owner.state.live(),
-        owner.state.live() && owner.state.isEnding(),
-        owner.state.timeoutMillis(),
+        owner.state().live(),
+        owner.state().live() && owner.state().isEnding(),
+        owner.state().timeoutMillis(),
         located.map(Located::connection),
         ephemerals.nameable(),
-        owner.ephemerals.size() > MAX_EPHEMERALS,
+        owner.hasMore(),
+        owner.count(),
         watches.nameable(),
         located.map(it -> it.session.watchCount()).orElse(0),
         ephemerals.forbidden() + watches.forbidden(),
@@ -384,17 +426,17 @@ public final class Inspector {
   }
 
   private static Answers.Watchers describeWatchers(
-      VisibleTree tree, String path, Servers.Replies replies) {
+      VisibleTree tree, String path, String after, Servers.Replies replies) {
     return new Answers.Watchers(
         path,
-        locate(replies).values().stream()
-            .limit(SessionQuery.MAX_LISTED)
+        pageOf(replies, after)
             .map(
                 it ->
                     new Answers.Watcher(
                         tree.nameOfSession(it.session.id()), it.session.watches(), it.connection()))
             .toList(),
         matchesIn(replies),
+        earlierIn(replies),
         replies.unanswered());
   }
 

@@ -13,7 +13,7 @@ import java.util.Optional;
 /**
  * A {@link LockOrder}, with what one viewer may know of its nodes.
  *
- * @param first the head of the queue
+ * @param first a page of the queue
  */
 record LockQueue(LockOrder order, List<Place> first) {
   /** A contender. It has no node if the viewer may not read that. */
@@ -32,7 +32,7 @@ record LockQueue(LockOrder order, List<Place> first) {
   }
 
   /** It may miss. */
-  static LockQueue of(VisibleTree tree, String path) {
+  static LockQueue of(VisibleTree tree, String path, int skipped) {
     tree.require(path);
     LockOrder order =
         LockOrder.of(
@@ -41,8 +41,11 @@ record LockQueue(LockOrder order, List<Place> first) {
             why -> new InspectionFailure(InspectionFailure.Kind.BAD_QUESTION, why));
     tree.requireNotForbidden(order.path());
     List<Place> places = new ArrayList<>();
-    for (String each : order.contenders().stream().limit(SessionQuery.MAX_LISTED).toList()) {
-      places.add(Place.of(tree.view(), each, places.size() < order.holders(), tree.readable(each)));
+    for (String each :
+        order.contenders().stream().skip(skipped).limit(SessionQuery.MAX_LISTED).toList()) {
+      places.add(
+          Place.of(
+              tree.view(), each, skipped + places.size() < order.holders(), tree.readable(each)));
     }
     return new LockQueue(order, places);
   }

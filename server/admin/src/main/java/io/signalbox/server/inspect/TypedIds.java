@@ -6,8 +6,11 @@ import io.signalbox.server.peers.InspectionFailure;
 public final class TypedIds {
   private TypedIds() {}
 
-  /** Takes hexadecimal after "0x", and otherwise decimal, as some clients log them. */
+  /** Takes hexadecimal after "0x" or if it is long and has a letter, and otherwise decimal. */
   public static long parse(String text) {
+    if (text.matches("(?=.*[a-f])[0-9a-f]{12,16}")) {
+      return Long.parseUnsignedLong(text, 16);
+    }
     try {
       return text.startsWith("0x")
           ? Long.parseUnsignedLong(text.substring(2), 16)

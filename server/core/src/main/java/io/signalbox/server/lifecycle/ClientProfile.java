@@ -45,8 +45,16 @@ final class ClientProfile {
         connection.callCount() + connection.backloggedFrames(),
         watches.count(),
         query.listsWatches()
-            ? watches.held().limit(SessionQuery.MAX_LISTED).toList()
+            ? watches
+                .held()
+                .skip(Math.max(0, query.skippedWatches()))
+                .limit(SessionQuery.MAX_LISTED)
+                .toList()
             : query.watches().stream().filter(watches::holds).toList());
+  }
+
+  String address() {
+    return connection.link.peer().toString();
   }
 
   List<Watch> watches() {

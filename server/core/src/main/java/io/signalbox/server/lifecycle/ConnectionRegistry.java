@@ -103,8 +103,8 @@ public final class ConnectionRegistry {
   }
 
   /** See {@link ServingContext#countLoad}. */
-  public void countLoad(Consumer<LoadCount> done) {
-    serving.countLoad(done);
+  public void countLoad(String path, Consumer<LoadCount> done) {
+    serving.countLoad(path, done);
   }
 
   void add(ManagedConnection connection) {
@@ -194,12 +194,19 @@ public final class ConnectionRegistry {
             .map(ManagedConnection::profile)
             .filter(each -> each.matches(query, finder))
             .toList();
-    return new SessionQuery.Matches(
+    List<Map.Entry<String, ClientProfile>> left =
         found.stream()
+            .map(each -> Map.entry(each.address(), each))
+            .filter(each -> query.isOnOrAfterPage(each.getKey()))
+            .sorted(Map.Entry.comparingByKey())
+            .toList();
+    return new SessionQuery.Matches(
+        left.stream()
             .limit(SessionQuery.MAX_LISTED)
-            .map(each -> each.describeSession(query))
+            .map(each -> each.getValue().describeSession(query))
             .toList(),
-        found.size());
+        found.size(),
+        found.size() - left.size());
   }
 
   /**

@@ -7,9 +7,11 @@ import com.google.gson.Gson;
 import io.signalbox.server.limits.Detour;
 import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.report.LoadQuery;
+import io.signalbox.server.report.Past;
 import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.slow.SlowQuery;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +25,10 @@ import org.jspecify.annotations.Nullable;
  * @param sessions asks for some sessions
  * @param rebalance tells whether to go on evening out the sessions.
  * @param load asks for its load in the next second
- * @param search asks for the sessions that {@link SessionQuery#searching} finds. It is no part of
- *     {@code sessions}, to which a server of 0.3 would say that it has none.
+ * @param search asks for the sessions that {@link SessionQuery#searching} finds. A server of 0.5
+ *     reads this, and a later one the same in {@code sessions}, which also names the page.
  * @param slow asks for its slowest requests
+ * @param pastAfter asks for the {@link Past} after this time
  * @param detour is obeyed before the question is answered
  */
 public record Inquiry(
@@ -35,7 +38,8 @@ public record Inquiry(
     @Nullable Boolean rebalance,
     @Nullable LoadQuery load,
     @Nullable String search,
-    @Nullable SlowQuery slow) {
+    @Nullable SlowQuery slow,
+    @Nullable Long pastAfter) {
   static final int MAX_ANSWER_BYTES = 8 << 20;
 
   /** "SBQ" and the version of this protocol. */
@@ -50,7 +54,7 @@ public record Inquiry(
       @Nullable Boolean rebalance,
       @Nullable LoadQuery load,
       @Nullable String search) {
-    this(server, detour, sessions, rebalance, load, search, null);
+    this(server, detour, sessions, rebalance, load, search, null, null);
   }
 
   /**
@@ -64,14 +68,15 @@ public record Inquiry(
       SessionQuery.@Nullable Matches sessions,
       @Nullable BalanceReport balance,
       LoadQuery.@Nullable Answer load,
-      SlowQuery.@Nullable Answer slow) {
+      SlowQuery.@Nullable Answer slow,
+      @Nullable Past past) {
     public Reply(
         String name,
         @Nullable ServerReport report,
         SessionQuery.@Nullable Matches sessions,
         @Nullable BalanceReport balance,
         LoadQuery.@Nullable Answer load) {
-      this(name, report, sessions, balance, load, null);
+      this(name, report, sessions, balance, load, null, null);
     }
 
     /** JSON lets a server of another version leave out any part. */
@@ -79,11 +84,15 @@ public record Inquiry(
       if (inquiry.rebalance != null) {
         return balance != null;
       }
+      if (inquiry.pastAfter != null) {
+        return past != null;
+      }
       if (inquiry.slow != null) {
         return slow != null;
       }
       if (inquiry.load != null) {
-        return load != null;
+        // A server of 0.5 would answer for all paths.
+        return load != null && Objects.equals(load.path(), inquiry.load.path());
       }
       return inquiry.sessionQuery() == null ? report != null : sessions != null;
     }
@@ -100,6 +109,10 @@ public record Inquiry(
       return requireNonNull(load, "something else was asked for");
     }
 
+    public Past givenPast() {
+      return requireNonNull(past, "something else was asked for");
+    }
+
     public SlowQuery.Answer givenSlow() {
       return requireNonNull(slow, "something else was asked for");
     }
@@ -110,7 +123,7 @@ public record Inquiry(
   }
 
   @Nullable SessionQuery sessionQuery() {
-    return search == null ? sessions : SessionQuery.searching(search);
+    return search == null || sessions != null ? sessions : SessionQuery.searching(search);
   }
 
   static boolean begins(ByteBuffer frame) {

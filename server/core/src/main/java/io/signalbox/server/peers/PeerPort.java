@@ -5,9 +5,11 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.server.limits.Detour;
 import io.signalbox.server.report.BalanceReport;
 import io.signalbox.server.report.LoadQuery;
+import io.signalbox.server.report.Past;
 import io.signalbox.server.report.SessionQuery;
 import io.signalbox.server.slow.SlowQuery;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -32,6 +34,9 @@ public final class PeerPort implements Link.Receiver {
     void load(LoadQuery query, Consumer<LoadQuery.Answer> done);
 
     void slowRequests(SlowQuery query, Consumer<SlowQuery.Answer> done);
+
+    /** Empty if it keeps none. */
+    Optional<Past> past();
 
     /** Has it even out the sessions for a few seconds more, or stop that. */
     void rebalance(boolean goOn, Consumer<BalanceReport> done);
@@ -76,7 +81,11 @@ public final class PeerPort implements Link.Receiver {
     if (inquiry.rebalance() instanceof Boolean goOn) {
       server.rebalance(goOn, it -> send(new Inquiry.Reply(name, null, null, it, null)));
     } else if (inquiry.slow() instanceof SlowQuery query) {
-      server.slowRequests(query, it -> send(new Inquiry.Reply(name, null, null, null, null, it)));
+      server.slowRequests(
+          query, it -> send(new Inquiry.Reply(name, null, null, null, null, it, null)));
+    } else if (inquiry.pastAfter() instanceof Long millis) {
+      Past past = server.past().map(it -> it.after(millis)).orElse(null);
+      send(new Inquiry.Reply(name, null, null, null, null, null, past));
     } else if (inquiry.load() instanceof LoadQuery query) {
       server.load(query, it -> send(new Inquiry.Reply(name, null, null, null, it)));
     } else if (inquiry.sessionQuery() instanceof SessionQuery query) {

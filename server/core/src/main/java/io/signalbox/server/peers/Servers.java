@@ -66,12 +66,16 @@ public record Servers(Loop loop, Network network) {
     return ask(members, id -> new Inquiry(id, null, null, null, query, null));
   }
 
-  public CompletableFuture<Replies> askToSearch(List<ServerMember> members, String text) {
-    return ask(members, id -> new Inquiry(id, null, null, null, null, text));
+  public CompletableFuture<Replies> askToSearch(List<ServerMember> members, SessionQuery query) {
+    return ask(members, id -> new Inquiry(id, null, query, null, null, query.search()));
   }
 
   public CompletableFuture<Replies> askForSlow(List<ServerMember> members, SlowQuery query) {
-    return ask(members, id -> new Inquiry(id, null, null, null, null, null, query));
+    return ask(members, id -> new Inquiry(id, null, null, null, null, null, query, null));
+  }
+
+  public CompletableFuture<Replies> askForPast(List<ServerMember> members, long afterMillis) {
+    return ask(members, id -> new Inquiry(id, null, null, null, null, null, null, afterMillis));
   }
 
   /** Gives each server its order, and asks for its report. */
@@ -124,7 +128,11 @@ public record Servers(Loop loop, Network network) {
       link.send(Inquiry.encode(inquiry));
       deadline =
           loop.schedule(
-              inquiry.load() == null ? PATIENCE : PATIENCE.plus(LoadCount.SPAN), this::end);
+              inquiry.load() == null
+                  ? PATIENCE
+                  : PATIENCE.plus(
+                      LoadCount.SPAN.multipliedBy(inquiry.load().path() == null ? 1 : 2)),
+              this::end);
     }
 
     @Override

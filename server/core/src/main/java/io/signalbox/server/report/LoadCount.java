@@ -38,10 +38,13 @@ public final class LoadCount {
 
   final Map<Client, Load> clients = new HashMap<>();
   final PathLoads paths = new PathLoads();
+  private final String subtree;
   private final long beganNanos;
   private long endedNanos;
 
-  public LoadCount(long nowNanos) {
+  /** It counts only what concerns the subtree, or all if that is the root's. */
+  public LoadCount(String subtree, long nowNanos) {
+    this.subtree = subtree;
     this.beganNanos = nowNanos;
   }
 
@@ -54,10 +57,15 @@ public final class LoadCount {
               noteSteps(multi.steps(), bytes);
           case Request request -> note(request, bytes);
         };
-    clients.merge(new Client(session, credentials), load, Load::plus);
+    if (!load.equals(Load.NONE)) {
+      clients.merge(new Client(session, credentials), load, Load::plus);
+    }
   }
 
   public void noteTold(long session, Credentials credentials, Change change) {
+    if (!counts(change.path())) {
+      return;
+    }
     Load load = new Load(0, 0, Frames.HEADER_BYTES + change.eventBody().length, 0, 1);
     paths.add(change.path(), load);
     clients.merge(new Client(session, credentials), load, Load::plus);
@@ -88,10 +96,19 @@ public final class LoadCount {
         request instanceof Request.Write && !(request instanceof Request.Condition) ? 1 : 0;
     Load load = new Load(1 - writes, writes, bytes, Watch.askedFor(request).isPresent() ? 1 : 0, 0);
     String path = pathOf(request);
+    if (!counts(path)) {
+      return Load.NONE;
+    }
     if (Paths.isValid(path)) {
       paths.add(path, load);
     }
     return load;
+  }
+
+  private boolean counts(String path) {
+    return subtree.equals(Paths.ROOT)
+        || (path.startsWith(subtree)
+            && (path.length() == subtree.length() || path.charAt(subtree.length()) == '/'));
   }
 
   /** A create or a delete counts for the parent, which is what such requests contend for. */

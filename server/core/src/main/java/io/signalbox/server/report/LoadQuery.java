@@ -8,9 +8,14 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.zookeeper.data.Id;
+import org.jspecify.annotations.Nullable;
 
-/** Asks who or what is busiest, by some measure. */
-public record LoadQuery(By by, Load.Measure measure) {
+/**
+ * Asks who or what is busiest, by some measure.
+ *
+ * @param path counts only what concerns this subtree. Null for all.
+ */
+public record LoadQuery(By by, Load.Measure measure, @Nullable String path) {
   /** The most sessions, addresses or users that a server names. */
   public static final int MAX_LISTED = 1000;
 
@@ -28,13 +33,22 @@ public record LoadQuery(By by, Load.Measure measure) {
     requireNonNull(measure);
   }
 
+  public LoadQuery(By by, Load.Measure measure) {
+    this(by, measure, null);
+  }
+
+  public String subtree() {
+    return path == null ? "/" : path;
+  }
+
   /**
    * One server's answer, in rates a second.
    *
    * @param busiest by their names, a session's being its id in decimal. Paths are as {@link
    *     PathLoads#folded} gives them.
+   * @param path the query's
    */
-  public record Answer(Load total, Map<String, Load> busiest) {}
+  public record Answer(Load total, Map<String, Load> busiest, @Nullable String path) {}
 
   /** From the counts of all a server's loops. It takes time for each client that was busy. */
   public Answer answer(List<LoadCount> counts) {
@@ -54,7 +68,8 @@ public record LoadQuery(By by, Load.Measure measure) {
                           it.credentials().proven(),
                           _ -> it.credentials().provenNames().stream().distinct().toList()));
           case PATH -> paths(counts);
-        });
+        },
+        path);
   }
 
   private Map<String, Load> clients(

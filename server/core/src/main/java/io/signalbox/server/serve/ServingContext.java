@@ -179,9 +179,9 @@ public final class ServingContext {
     return loadCount;
   }
 
-  /** Counts its load for a second. Nobody may ask again meanwhile. */
-  public void countLoad(Consumer<LoadCount> done) {
-    LoadCount count = new LoadCount(loop.nowNanos());
+  /** Counts its load on a subtree for a second. Nobody may ask again meanwhile. */
+  public void countLoad(String path, Consumer<LoadCount> done) {
+    LoadCount count = new LoadCount(path, loop.nowNanos());
     loadCount = count;
     loop.schedule(
         LoadCount.SPAN,
