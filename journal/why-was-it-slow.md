@@ -52,3 +52,10 @@ On `local up --stores 3 --servers 2`, with kazoo, on a machine that others kept 
 | `local slow-disk` of 300 ms on all three | 24 | `disk`, all |
 | `local slow-link` of 80 ms on one server | 35 | `link`, all |
 | `limit set --writes 5` | 26 | `limit`, all |
+
+The cost was counted and not timed: the machine was too busy to show 1%.
+
+## What went wrong, and what it misses
+
+- The first version named every slow reply with `Reply.isFailedMulti`, which reads a body that a delete lacks. **So one slow delete stopped its server.** Its tests had sent only sets, creates and reads, and the simulator's seeds ran without the log. A model that ran `chaos` found it 16 minutes after it was merged. Code that runs only when things are slow needs every kind of request sent through it.
+- A request that waits in the socket of a paused server is timed only from when it is read. Four stops of 0.6 s delayed a lone client four times, and nothing was logged.
