@@ -710,6 +710,7 @@ It began with the known issues of version 0.3. Each was fixed, most often by del
 - [A replay held back the shared feed](bug-a-replay-held-back-the-shared-feed.md), and filled the heap near its end
 - [C 3.4 was never answered once it had pinged](bug-c-was-never-answered-once-it-had-pinged.md)
 - [Trying to break the fixes of 0.6](trying-to-break-the-fixes-of-0-6.md) on real processes: what held, and what did not
+- [Racing a few clients](racing-a-few-clients.md), and a slow delete that stopped its server
 - [Two tests of resumption passed by luck](bug-two-resumptions-were-lucky.md)
 - [Two defects at the seams planted nothing](bug-two-seam-defects-planted-nothing.md) once subscribers had moved
 - [Following the new guides](following-the-new-guides.md): a forgotten slash, a wrong yes, and what held
