@@ -33,11 +33,13 @@ With counters put in, 50 s of that made 93,000 visits, over 1,500 writes from ro
 | `chaos --all-faults --keeper-clients --tls`, six clients for 170 s, after the fix. The races ran beside it without TLS, and their large values kept checkpoints going over old files. It killed all store nodes at once, replaced one, and put an old disk back. | Every promise held. So did 258 heats, and faults cut 26 short. |
 | `chaos --upgrade-to` from the real 0.5, which takes every node up, back and up again before it confirms. This was before the slow log. | Every promise held over 209,000 requests. So 0.5 reads logs that keep spare room. |
 | `bench store --check-history` and the races on three combined nodes, with kills, a pause and a cut. | No wrong answer in 21,000 recorded commits and 85 heats. |
+| `chaos` with slow disks, kills, a pause and a cut for 70 s, on the last changes of the day. | Every promise held, and 150 heats. |
+| The simulator's seeds 910001 to 910300, with the slow log on at 20 ms. | All 300 passed. |
 | A store of one node at 1.39 times its mark, with a thousand watched blobs, after it and its server were killed. | New sessions were refused. Holders came back, and a delete, a close and `session expire` each freed a lock. `du`, `limit set` and `tree rm` worked, and sessions were taken again some ten seconds after that. |
 
 Past the third mark `status` says only that the store is full. That new sessions are refused is in the leader's log alone.
 
-**Only read, and not run:** the salts of reused files against torn and lost writes, a crash between the exchange of two names and its sync, a stalled disk on the leader, the shorter pause of the one sync, and the new mark for Go. No real power was cut, and no stock client had TLS.
+**Only read, and not run:** the salts of reused files against torn and lost writes, a crash between the exchange of two names and its sync, and the new mark for Go. A stalled disk on the leader and the shorter pause of the one sync met only the random faults above. No real power was cut, and no stock client had TLS.
 If the disk loses a whole file that is written over an older one of the same name, the old one is sound. That is the same as a lost rename was before.
 
 ## The tests that had been changed
