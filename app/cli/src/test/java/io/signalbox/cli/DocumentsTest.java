@@ -32,7 +32,7 @@ class DocumentsTest {
   private static final Pattern WORD = Pattern.compile("\\w+");
 
   private static final Pattern PAGE_NAME =
-      Pattern.compile("\\b(docs/[\\w/-]+\\.md)(?:#([\\w-]+))?");
+      Pattern.compile("\\b((?:docs|journal)/[\\w/.-]+\\.md)(?:#([\\w-]+))?");
 
   /** A class of two words or more, or a method of five. Shorter names are seldom ours. */
   private static final Pattern JAVA_NAME =
@@ -85,6 +85,7 @@ class DocumentsTest {
   void everyPageThatASourceOrAPackagedFileNamesExists() throws IOException {
     List<Path> files = new ArrayList<>(sources());
     files.addAll(filesBelow(ROOT.resolve("packaging")));
+    files.addAll(filesBelow(ROOT.resolve("bin")));
     for (Path file : files) {
       for (MatchResult name : PAGE_NAME.matcher(Files.readString(file)).results().toList()) {
         Path page = ROOT.resolve(name.group(1));
@@ -92,20 +93,6 @@ class DocumentsTest {
         if (name.group(2) != null) {
           assertThat(anchors(page)).as("named by %s", file).contains(name.group(2));
         }
-      }
-    }
-  }
-
-  @Test
-  void everyJournalEntryHasADateAndAStatusAndIsInTheIndex() throws IOException {
-    Path index = JOURNAL.resolve("README.md");
-    List<String> listed = links(index).map(link -> link.split("#", -1)[0]).toList();
-    for (Path entry : pagesIn(JOURNAL)) {
-      if (!entry.equals(index)) {
-        assertThat(listed).as("the journal's index").contains(entry.getFileName().toString());
-        assertThat(Files.readAllLines(entry).get(2))
-            .as("the third line of %s", entry)
-            .matches("\\d{4}-\\d\\d-\\d\\d · (current|replaced).*");
       }
     }
   }

@@ -1,11 +1,9 @@
 package io.signalbox.cli;
 
 import static java.util.stream.Collectors.joining;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.cli.config.Configuration;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
@@ -134,10 +132,6 @@ class ReferenceTest {
   }
 
   private static void check(String name, String content) throws IOException {
-    Path page = Path.of("../../docs/reference", name);
-    if (System.getProperty("reference.rewrite") != null) {
-      Files.writeString(page, content);
-    }
-    assertThat(page).as("To write it anew, run: " + REWRITE).hasContent(content);
+    GeneratedPage.check(Path.of("../../docs/reference", name), content, REWRITE);
   }
 }

@@ -54,7 +54,7 @@ public final class ExportCommand implements Runnable {
   /**
    * Lets an export be tried while the cluster serves. It is off because ZooKeeper would lack the
    * later writes. Give it only for a copy that no client will use. Nothing was measured. See
-   * journal/rehearsals-say-so.md.
+   * journal/decisions/migration/rehearsals-say-so.md.
    */
   @Option(
       names = "--rehearsal",
@@ -64,7 +64,7 @@ public final class ExportCommand implements Runnable {
   /**
    * Gets an export where ZooKeeper cannot hold everything. It is off because a counter then wraps,
    * or sessions end. Give it if you can do without what the refusal names. Nothing was measured.
-   * See journal/bug-export-wraps-a-sequential-counter.md.
+   * See journal/bugs/migration/bug-export-wraps-a-sequential-counter.md.
    */
   @Option(
       names = "--force",

@@ -50,7 +50,7 @@ public final class ImportCommand implements Runnable {
   /**
    * Saves what is left of damaged files. It is off because acknowledged writes may be missing. Give
    * it if no member has whole files. Nothing was measured. See
-   * journal/closing-review-of-migration.md.
+   * journal/experiments/closing-review-of-migration.md.
    */
   @Option(
       names = "--incomplete",
@@ -62,7 +62,7 @@ public final class ImportCommand implements Runnable {
    * Keeps sessions through the move: with 3 million nodes it served 0.17 s after ZooKeeper had
    * stopped, where a plain import took 26 s. It is off because it runs until the operator cuts
    * over. Give it if a plain import would outlast a session's timeout. See
-   * journal/following-zookeeper.md.
+   * journal/decisions/migration/following-zookeeper.md.
    */
   @Option(
       names = "--follow",
@@ -109,7 +109,7 @@ public final class ImportCommand implements Runnable {
   /**
    * Lets an import be tried on a ZooKeeper that still runs. It is off because acknowledged writes
    * may be missing, and two services would give out locks. Give it only for a store that no client
-   * will use. Nothing was measured. See journal/rehearsals-say-so.md.
+   * will use. Nothing was measured. See journal/decisions/migration/rehearsals-say-so.md.
    */
   @Option(
       names = "--rehearsal",

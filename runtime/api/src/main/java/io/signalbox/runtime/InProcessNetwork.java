@@ -7,7 +7,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A network whose links to its own ports pass no socket, and so no TLS either. Those ports are open
- * to other processes as usual. Any loop may use it. See journal/one-process-for-both-roles.md.
+ * to other processes as usual. Any loop may use it. See
+ * journal/decisions/operations/one-process-for-both-roles.md.
  */
 public final class InProcessNetwork implements Network {
   private record Port(int maxFrameBytes, List<Acceptor> acceptors, AtomicInteger accepted) {}

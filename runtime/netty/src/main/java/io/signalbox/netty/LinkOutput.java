@@ -123,7 +123,10 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
     queued = null;
   }
 
-  /** As {@link Receiver#prefetch}, for its own fields. See journal/waiting-for-memory.md. */
+  /**
+   * As {@link Receiver#prefetch}, for its own fields. See
+   * journal/decisions/requests/waiting-for-memory.md.
+   */
   long prefetch() {
     return unsentBytes;
   }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Says which thread may touch a loop's logic and its sockets. The loop's own thread holds it except
  * while that waits for input. Another loop's thread may then pay it a <i>visit</i>, and run its
- * tasks. See journal/a-few-clients-that-wait.md.
+ * tasks. See journal/decisions/requests/a-few-clients-that-wait.md.
  *
  * <p>Netty knows nothing of visits, so a visitor leaves all that needs Netty to the own thread.
  */

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Keeps the bundles of all clients together within a rate. A busy client's bundle touches every
  * replica set, so each costs every node a packet, and more nodes make that no cheaper. The leader
  * therefore asks its patient clients for a {@link Message.Gap}, which it widens while it gets too
- * many bundles. See journal/a-budget-of-bundles.md.
+ * many bundles. See journal/decisions/store/a-budget-of-bundles.md.
  *
  * <p>It belongs to the control loop, but any loop may tell it what has come.
  */

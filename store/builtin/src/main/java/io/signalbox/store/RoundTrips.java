@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 /**
  * How long a node's pings take, which decides whether it is fit to lead. A change of leader costs
  * most when the store is busiest, so neither a peer that has just come back nor the work of leading
- * may pass for a difference between links (journal/failures-at-the-peak.md).
+ * may pass for a difference between links (journal/measurements/failures-at-the-peak.md).
  */
 final class RoundTrips {
   /** Times are kept as the worst of each of so many spans. */

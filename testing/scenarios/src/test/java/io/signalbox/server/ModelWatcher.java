@@ -30,7 +30,7 @@ final class ModelWatcher {
   /** Stands for the 128 kB at which clients cut their lists. */
   static final int PIECE_BYTES = 1000;
 
-  /** See journal/where-a-list-of-watches-ends.md. */
+  /** See journal/decisions/watches/where-a-list-of-watches-ends.md. */
   enum Library {
     JAVA(1, false),
     C(1 << 30, false),

@@ -21,8 +21,8 @@ class SeedsTest {
   private static final int TWO_DISK_SEEDS = 4;
 
   /**
-   * Every seed that ever failed: journal/simulator.md says why. Any change to the code changes what
-   * a seed does, so each bug has a scripted test of its own as well.
+   * Every seed that ever failed: journal/decisions/testing/simulator.md says why. Any change to the
+   * code changes what a seed does, so each bug has a scripted test of its own as well.
    */
   private static final long[] ONCE_FAILED = {
     6,

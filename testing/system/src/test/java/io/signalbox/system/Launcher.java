@@ -12,7 +12,8 @@ public final class Launcher {
 
   /**
    * Many clusters run at once, and the collector would let each grow to its limit. Few of their
-   * nodes live long enough to repay the second compiler: see journal/a-gate-in-minutes.md.
+   * nodes live long enough to repay the second compiler: see
+   * journal/decisions/testing/a-gate-in-minutes.md.
    */
   private static final String JAVA_OPTIONS = "-Xmx1g -XX:TieredStopAtLevel=1";
 

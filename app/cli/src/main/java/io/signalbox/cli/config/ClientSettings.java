@@ -39,7 +39,8 @@ public final class ClientSettings {
   /**
    * Lets clients keep their sessions and locks through an export. It is off because such a password
    * follows from the session's id, which every ephemeral node shows. Turn it on, with a rolling
-   * restart, shortly before going back to ZooKeeper. Nothing was measured. See journal/export.md.
+   * restart, shortly before going back to ZooKeeper. Nothing was measured. See
+   * journal/decisions/migration/export.md.
    */
   public static final Setting<Boolean> SESSION_EXPORTABLE =
       new Setting<>(

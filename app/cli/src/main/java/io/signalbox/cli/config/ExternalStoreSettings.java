@@ -9,7 +9,8 @@ import java.util.Optional;
 public final class ExternalStoreSettings {
   /**
    * Saves running store nodes. Off, since the built-in store needs nothing installed. Set it if you
-   * already run FoundationDB. No gain in speed was measured. See journal/foundationdb.md.
+   * already run FoundationDB. No gain in speed was measured. See
+   * journal/decisions/store/foundationdb.md.
    */
   public static final Setting<Optional<Path>> FOUNDATIONDB_CLUSTER_FILE =
       new Setting<>(

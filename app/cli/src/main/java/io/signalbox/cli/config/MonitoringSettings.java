@@ -9,7 +9,7 @@ public final class MonitoringSettings {
    * The words cons, dump, wchs, wchc and wchp serve tools that list sessions and watches. They are
    * off, as in ZooKeeper, because each takes time for all that it lists, and three name paths
    * whatever their ACLs. Turn on those that your tools need. With 15,000 sessions each took 0.4 to
-   * 1.6 s. See journal/session-ids-are-keys.md.
+   * 1.6 s. See journal/decisions/security/session-ids-are-keys.md.
    */
   public static final Setting<List<String>> SERVER_WORDS =
       Setting.reloadable(

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 
 /**
  * Chooses a node's heap. A JVM must be told that as it starts, so the launcher first runs this in a
- * small one. See journal/sizing-the-heap-in-java.md.
+ * small one. See journal/decisions/operations/sizing-the-heap-in-java.md.
  *
  * @param totalBytes the machine's memory, or its cgroup's limit, as from systemd's MemoryMax
  * @param availableBytes what is free of it, or zero if that cannot be told

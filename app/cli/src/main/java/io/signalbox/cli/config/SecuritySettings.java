@@ -9,7 +9,7 @@ public final class SecuritySettings {
   /**
    * Tells who changed what. It is off because it needs room on a disk, about 180 bytes a line, and
    * servers otherwise keep nothing. Turn it on if you must account for changes. Its cost in speed
-   * was not measured. See journal/audit-log.md.
+   * was not measured. See journal/decisions/security/audit-log.md.
    */
   public static final Setting<Optional<Path>> AUDIT_DIR =
       Setting.reloadable(
@@ -27,7 +27,8 @@ public final class SecuritySettings {
 
   /**
    * Lets an operator mend an ACL that locks all out. Off, since all would know a default. Set it
-   * before you use ACLs. Not measured. The nearest entry is journal/access-control.md.
+   * before you use ACLs. Not measured. The nearest entry is
+   * journal/decisions/security/access-control.md.
    */
   public static final Setting<Optional<String>> AUTH_SUPER_DIGEST =
       Setting.reloadable(
@@ -39,7 +40,8 @@ public final class SecuritySettings {
 
   /**
    * Lets clients prove {@code sasl:} ids. It is off because only a site can supply the users or the
-   * keytab. Set it if ACLs name such ids. Nothing was measured. See journal/kerberos.md.
+   * keytab. Set it if ACLs name such ids. Nothing was measured. See
+   * journal/decisions/security/kerberos.md.
    */
   public static final Setting<Optional<String>> AUTH_JAAS_FILE =
       Setting.reloadable(
@@ -52,7 +54,7 @@ public final class SecuritySettings {
   /**
    * Keeps strangers out without certificates. It is off because every client then needs a SASL
    * login. Turn it on once all have one. A request of a client that has logged in costs nothing
-   * more. See journal/a-required-login.md.
+   * more. See journal/decisions/security/a-required-login.md.
    */
   public static final Setting<Boolean> AUTH_REQUIRE_LOGIN =
       Setting.reloadable(
@@ -65,7 +67,7 @@ public final class SecuritySettings {
   /**
    * Lets one ACL cover a service on all its hosts. It is off, as in ZooKeeper, because those hosts
    * then share their rights. Turn it on if your ACLs name users without hosts. Nothing was
-   * measured. See journal/kerberos.md.
+   * measured. See journal/decisions/security/kerberos.md.
    */
   public static final Setting<Boolean> AUTH_KERBEROS_REMOVE_HOST =
       Setting.reloadable(
@@ -77,7 +79,7 @@ public final class SecuritySettings {
   /**
    * Lets ACLs name users by their short names. It is off, as in ZooKeeper, because ACLs with whole
    * names then match nobody. Turn it on if your ZooKeeper had it on. Nothing was measured. See
-   * journal/kerberos.md.
+   * journal/decisions/security/kerberos.md.
    */
   public static final Setting<Boolean> AUTH_KERBEROS_REMOVE_REALM =
       Setting.reloadable(
@@ -89,7 +91,8 @@ public final class SecuritySettings {
 
   /**
    * Lets operators mend any ACL under their own names. Off, since only a site knows who they are.
-   * Set it if they log in by SASL. Not measured. The nearest entry is journal/access-control.md.
+   * Set it if they log in by SASL. Not measured. The nearest entry is
+   * journal/decisions/security/access-control.md.
    */
   public static final Setting<List<String>> AUTH_SUPER_USERS =
       Setting.reloadable(
@@ -101,7 +104,7 @@ public final class SecuritySettings {
   /**
    * Keeps strangers off the nodes' own ports, which bypass every ACL. It is off because it needs
    * certificates, and a cluster on loopback does not. Turn it on for more than one machine. TLS on
-   * every link took 20 to 24% off the peak rate of writes. See journal/tls.md.
+   * every link took 20 to 24% off the peak rate of writes. See journal/decisions/security/tls.md.
    */
   public static final Setting<Optional<String>> CLUSTER_TLS_DIR =
       new Setting<>(
@@ -114,7 +117,7 @@ public final class SecuritySettings {
   /**
    * Saves certificates, and TLS's cost: 20 to 24% of the peak rate of writes, which was measured
    * only together with the clients' TLS. It is off because those ports bypass every ACL. Turn it on
-   * only in a network that you trust with all the data. See journal/tls.md.
+   * only in a network that you trust with all the data. See journal/decisions/security/tls.md.
    */
   public static final Setting<Boolean> CLUSTER_ALLOW_PLAINTEXT =
       new Setting<>(
@@ -127,7 +130,8 @@ public final class SecuritySettings {
   /**
    * Hides clients' data and passwords, and lets them prove {@code x509:} ids. It is off because
    * every client then needs TLS too. Turn it on if you do not trust their network. A handshake took
-   * 0.8 ms of CPU, and TLS on every link 20 to 24% of the peak rate of writes. See journal/tls.md.
+   * 0.8 ms of CPU, and TLS on every link 20 to 24% of the peak rate of writes. See
+   * journal/decisions/security/tls.md.
    */
   public static final Setting<Optional<String>> SERVER_TLS_DIR =
       new Setting<>(
@@ -139,7 +143,7 @@ public final class SecuritySettings {
   /**
    * Lets clients move to TLS one by one. It is off because a client that was set up wrongly would
    * send its secrets in the clear unnoticed. Turn it on while they move. Nothing was measured. See
-   * journal/tls.md.
+   * journal/decisions/security/tls.md.
    */
   public static final Setting<Boolean> SERVER_ALLOW_PLAINTEXT =
       new Setting<>(
@@ -158,7 +162,7 @@ public final class SecuritySettings {
   /**
    * Lets ACLs, limits and bans see the clients behind a balancer. It is off because whoever it
    * names may claim any address. Set it if your balancer sends that header. It costs a request
-   * nothing. See journal/clients-find-the-servers.md.
+   * nothing. See journal/decisions/clients/clients-find-the-servers.md.
    */
   public static final Setting<List<String>> SERVER_PROXY_PROTOCOL_FROM =
       Setting.reloadable(
@@ -171,7 +175,7 @@ public final class SecuritySettings {
   /**
    * Hides the console's password, which goes with each request. It is off because it needs
    * certificates, and the port is on loopback by default. Turn it on if people log in from other
-   * machines. Nothing was measured. See journal/console.md.
+   * machines. Nothing was measured. See journal/decisions/operations/console.md.
    */
   public static final Setting<Optional<String>> HTTP_TLS_DIR =
       new Setting<>(
@@ -192,7 +196,7 @@ public final class SecuritySettings {
   /**
    * Lets people log in to the console without the super user's rights or a JAAS file. It is off
    * because all would know a default. Set it if they look on from other machines. Nothing was
-   * measured. See journal/console.md.
+   * measured. See journal/decisions/operations/console.md.
    */
   public static final Setting<List<String>> CONSOLE_USERS =
       Setting.reloadable(

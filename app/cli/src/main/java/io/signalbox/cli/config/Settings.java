@@ -10,7 +10,7 @@ public final class Settings {
   /**
    * Keeps a client from taking, in an empty tree, a lock that another holds in ZooKeeper. It is off
    * because a cluster that is never loaded would never serve. Turn it on for a migration or a
-   * restore. Nothing was measured. See journal/awaiting-an-import.md.
+   * restore. Nothing was measured. See journal/decisions/migration/awaiting-an-import.md.
    */
   public static final Setting<Boolean> CLUSTER_AWAIT_IMPORT =
       new Setting<>(
@@ -48,7 +48,7 @@ public final class Settings {
 
   /**
    * Lets the store outlive a zone. Off, since a node cannot find out its own. Set it if you have
-   * three or more. journal/layout.md has the figures of a lost zone.
+   * three or more. journal/decisions/store/layout.md has the figures of a lost zone.
    */
   public static final Setting<String> STORE_ZONE =
       new Setting<>(
@@ -87,7 +87,7 @@ public final class Settings {
    * Lets a lone node become a cluster without a backup and a restore. It is off because such a node
    * cannot tell itself from an outgrown image of its disk, and so needs the operator at each start.
    * Turn it on if more nodes will follow soon. Nothing was measured. See
-   * journal/bug-a-restored-founder-served-alone.md.
+   * journal/bugs/store/bug-a-restored-founder-served-alone.md.
    */
   public static final Setting<Boolean> STORE_MAY_GROW =
       new Setting<>(
@@ -99,7 +99,8 @@ public final class Settings {
 
   /**
    * A second gained 6 to 28% in a store that was saturated. There is one, since any other must be
-   * woken for its messages. Raise it if store-main is full. See journal/one-thread-for-a-round.md.
+   * woken for its messages. Raise it if store-main is full. See
+   * journal/decisions/store/one-thread-for-a-round.md.
    */
   public static final Setting<Integer> STORE_FRONT_LOOPS =
       new Setting<>(
@@ -133,7 +134,7 @@ public final class Settings {
 
   /**
    * Keeps reads from crossing zones, a gain that was not measured. Off, since a server cannot find
-   * out its zone. Set it if the store nodes have zones. See journal/layout.md.
+   * out its zone. Set it if the store nodes have zones. See journal/decisions/store/layout.md.
    */
   public static final Setting<String> SERVER_ZONE =
       new Setting<>(
@@ -191,7 +192,7 @@ public final class Settings {
    * whose write p99 so fell from 254 ms to 70. It is off because a move closes a healthy
    * connection: ClickHouse then loses its session, kazoo its watches, and Curator its leadership.
    * Turn it on if all your clients take a reconnect well, and otherwise use {@code signalbox
-   * rebalance}. See journal/shedding.md.
+   * rebalance}. See journal/decisions/sessions/shedding.md.
    */
   public static final Setting<Boolean> SERVER_REBALANCE =
       new Setting<>(

@@ -55,7 +55,8 @@ public final class BanCommand implements Runnable {
 
   /**
    * Bans a user who is away. It is off because a misspelt ban keeps nobody out. Give it when you
-   * are sure of the name. Nothing was measured. See journal/limits-for-tenants.md.
+   * are sure of the name. Nothing was measured. See
+   * journal/decisions/capacity/limits-for-tenants.md.
    */
   @Option(names = "--force", description = "Though no such user is connected.")
   private boolean force;

@@ -29,7 +29,7 @@ final class Evicting {
   /**
    * Frees the locks a timeout sooner. It is off because a holder that is paused or cut off then
    * shares its lock with the next. Give it if you know that the process is dead, or if what the
-   * lock guards checks a fencing token. See journal/taking-a-lock-away.md.
+   * lock guards checks a fencing token. See journal/decisions/sessions/taking-a-lock-away.md.
    */
   @Option(
       names = "--now",

@@ -87,7 +87,8 @@ public final class LimitCommand {
       @ArgGroup(multiplicity = "1") Subjects.ClientsOrSubtree whom,
       @ArgGroup(exclusive = false, multiplicity = "1") Bounds bounds,
       // Sets a limit ahead of need. It is off because a misspelt limit holds nobody back. Give it
-      // for a team that has yet to come. Nothing was measured. See journal/limits-for-tenants.md.
+      // for a team that has yet to come. Nothing was measured. See
+      // journal/decisions/capacity/limits-for-tenants.md.
       @Option(names = "--force", description = Subjects.FORCE_HELP) boolean force) {
     Subject subject = whom.subject();
     if (subject.kind() == Subject.Kind.PATH && bounds.sessions > 0) {

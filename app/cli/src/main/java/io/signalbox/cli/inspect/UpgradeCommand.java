@@ -29,7 +29,7 @@ public final class UpgradeCommand implements Runnable {
   /**
    * Turns on what needs the new format, which includes some fixes. It is off because there is no
    * way back. Give it once every node has the new version and you will keep it. The gain was not
-   * measured. See journal/upgrading.md.
+   * measured. See journal/decisions/operations/upgrading.md.
    */
   @Option(
       names = "--confirm",

@@ -44,7 +44,7 @@ public final class LocalCommand {
       // It saves the sockets between a server and one store node. It is off because the two then
       // fail
       // together and share a collector. It is for clusters of three machines. See
-      // journal/one-process-for-both-roles.md.
+      // journal/decisions/operations/one-process-for-both-roles.md.
       @Option(
               names = "--combined",
               description = "Each store node runs a server too, in the same process.")
@@ -78,7 +78,7 @@ public final class LocalCommand {
           int withoutData,
       // For trying clients with TLS. It is off because they then need certificates, which loopback
       // does not call for. On every link it took 20 to 24% off the peak rate of writes. See
-      // journal/tls.md.
+      // journal/decisions/security/tls.md.
       @Option(
               names = "--tls",
               description = "Makes certificates in D/tls. Nodes and clients must then use TLS.")

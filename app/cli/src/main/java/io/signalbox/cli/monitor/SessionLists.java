@@ -31,8 +31,9 @@ import java.util.stream.Stream;
 
 /**
  * Gathers the lists of connections, watches and sessions that ZooKeeper's tools ask for. A session
- * whose id would open it has an alias in all of them (journal/session-ids-are-keys.md). It is for
- * threads that can wait, and throws {@link InspectionFailure}.
+ * whose id would open it has an alias in all of them
+ * (journal/decisions/security/session-ids-are-keys.md). It is for threads that can wait, and throws
+ * {@link InspectionFailure}.
  */
 public final class SessionLists {
   /** Every alias begins so. */

@@ -35,7 +35,7 @@ public final class ForceRejoinCommand implements Runnable {
   /**
    * Brings back a store that waits for what it has lost. It is off because acknowledged writes may
    * go for good. Give it if the missing disks will never return. Nothing was measured. See
-   * journal/rejoin.md.
+   * journal/decisions/store/rejoin.md.
    */
   @Option(names = "--accept-data-loss", description = "Without this, it only explains the risk.")
   private boolean accepted;

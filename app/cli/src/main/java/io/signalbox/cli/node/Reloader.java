@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The configuration that a node runs with, which SIGHUP has it read again. A reload takes all the
  * {@linkplain Setting#isReloadable settings that can change}, or none
- * (journal/reloading-settings.md).
+ * (journal/decisions/operations/reloading-settings.md).
  */
 final class Reloader {
   private static final Logger LOG = LoggerFactory.getLogger(Reloader.class);

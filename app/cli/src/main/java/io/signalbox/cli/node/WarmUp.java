@@ -37,7 +37,7 @@ import org.slf4j.Marker;
 /**
  * Has the JVM compile a node's code before the node takes work. A whole scratch cluster with its
  * clients runs inside the process, and is thrown away. It has threads, ports on loopback, disks and
- * meters of its own, and none of the node's settings. See journal/warming-up.md.
+ * meters of its own, and none of the node's settings. See journal/decisions/requests/warming-up.md.
  */
 public final class WarmUp {
   /**

@@ -15,7 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Holds a store node's pod, which goes on serving, until the store can do without it. A disruption
  * budget governs only evictions, and this also sees rolling updates, scaling and deletions. See
- * journal/a-chart-without-a-controller.md.
+ * journal/decisions/operations/a-chart-without-a-controller.md.
  */
 final class Departure {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);

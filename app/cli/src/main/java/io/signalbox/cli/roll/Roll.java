@@ -33,7 +33,8 @@ import java.util.stream.Stream;
 
 /**
  * Restarts a cluster a node at a time. For each it waits until the node may stop, has it restarted,
- * sees that it was, and waits until it is back. See journal/rolling-a-cluster.md.
+ * sees that it was, and waits until it is back. See
+ * journal/decisions/operations/rolling-a-cluster.md.
  */
 public final class Roll {
   /** Well under the time that a node takes to start, so that its absence is seen. */

@@ -49,7 +49,7 @@ public final class PromoteCommand implements Runnable {
 
   /**
    * Promotes without the primary. It is off because a primary that is only cut off serves on. Give
-   * it once you have made sure that it does not. See journal/a-standby.md.
+   * it once you have made sure that it does not. See journal/decisions/recovery/a-standby.md.
    */
   @Option(
       names = "--primary-is-down",

@@ -63,7 +63,7 @@ public final class StandbyCommand implements Runnable {
 
   /**
    * Spares the primary the backlog, and ends the alert. It is off because the standby then needs a
-   * new copy. Give it when you give a standby up. See journal/a-standby.md.
+   * new copy. Give it when you give a standby up. See journal/decisions/recovery/a-standby.md.
    */
   @Option(
       names = "--off",

@@ -59,7 +59,8 @@ public final class ArchiveCommand implements Runnable {
 
   /**
    * Spares writers the stream, and ends the alert. It is off because the archive then has a gap.
-   * Give it when you stop archiving for good. See journal/a-stream-of-changes.md.
+   * Give it when you stop archiving for good. See
+   * journal/decisions/recovery/a-stream-of-changes.md.
    */
   @Option(
       names = "--off",

@@ -68,7 +68,8 @@ public final class BackupCommand implements Runnable {
 
   /**
    * Bounds a folder's size. It is off because only a site knows how far back it must be able to go.
-   * Give it in a scheduled backup. Nothing was measured. See journal/backups-in-s3.md.
+   * Give it in a scheduled backup. Nothing was measured. See
+   * journal/decisions/recovery/backups-in-s3.md.
    */
   @Option(
       names = "--keep",
@@ -80,7 +81,7 @@ public final class BackupCommand implements Runnable {
   /**
    * Lets one file serve a new store. It is off because that file may be the last copy of a lost
    * one. Give it once you no longer need the old backup. Nothing was measured. See
-   * journal/bug-backup-of-a-lost-store-replaces-the-good-one.md.
+   * journal/bugs/recovery/bug-backup-of-a-lost-store-replaces-the-good-one.md.
    */
   @Option(
       names = "--force",
@@ -90,7 +91,7 @@ public final class BackupCommand implements Runnable {
   /**
    * Makes sure that the store takes no write that the file lacks. It is off because no server can
    * use the store afterwards. Give it to move to another store. Nothing was measured. See
-   * journal/bug-a-paused-server-is-taken-for-stopped.md.
+   * journal/bugs/migration/bug-a-paused-server-is-taken-for-stopped.md.
    */
   @Option(
       names = "--planned-move",

@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 /**
  * Where a {@link LastRestore} is kept. One file of notes lies beside the backup, for any machine
  * that restores from there. Another lies with the account, for a backup from anywhere
- * (journal/a-tree-has-a-name.md). {@link MachineNotes} are for other accounts. No note replaces
- * another.
+ * (journal/decisions/recovery/a-tree-has-a-name.md). {@link MachineNotes} are for other accounts.
+ * No note replaces another.
  *
  * @param directory the backup's or the archive's. A promotion has none.
  * @param isNamed false for a backup that names no tree

@@ -25,7 +25,8 @@ public final class Recovery {
   /**
    * Keeps every Stat and counter as it is, and the sessions in an export. It is off because no file
    * can show what was served after it was written. Give it when the servers stopped for good before
-   * the backup. Nothing was measured. See journal/restoring-above-what-was-lost.md.
+   * the backup. Nothing was measured. See
+   * journal/decisions/recovery/restoring-above-what-was-lost.md.
    */
   @Option(
       names = "--planned-move",

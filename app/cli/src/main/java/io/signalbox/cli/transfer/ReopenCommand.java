@@ -20,7 +20,7 @@ public final class ReopenCommand implements Runnable {
   /**
    * Makes a store safe that was set back behind Signalbox's back. It is off because it ends every
    * session. Give it after fdbrestore, or on an old copy of a disk. Nothing was measured. See
-   * journal/bug-a-session-outlives-lost-history.md.
+   * journal/bugs/recovery/bug-a-session-outlives-lost-history.md.
    */
   @Option(
       names = "--set-back",

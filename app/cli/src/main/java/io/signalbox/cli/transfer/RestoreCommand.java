@@ -79,7 +79,7 @@ public final class RestoreCommand implements Runnable {
   /**
    * Gets at the nodes from before a gap. It is off because nobody knows which of them were consumed
    * in the gap, or how high their versions went. Give it if you will check that yourself. Nothing
-   * was measured. See journal/undoing-a-mistake.md.
+   * was measured. See journal/decisions/recovery/undoing-a-mistake.md.
    */
   @Option(
       names = "--across-gap",

@@ -60,7 +60,8 @@ final class SubtreeRestore {
 
   /**
    * Undoes sets too. It is off because it undoes the rightful ones with them. Give it once you have
-   * read the list of nodes that differ. Nothing was measured. See journal/undoing-a-mistake.md.
+   * read the list of nodes that differ. Nothing was measured. See
+   * journal/decisions/recovery/undoing-a-mistake.md.
    */
   @Option(names = "--overwrite", description = "Also set the nodes whose data or ACL differ.")
   private boolean overwrite;

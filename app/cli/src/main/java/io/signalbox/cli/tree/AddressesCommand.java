@@ -55,7 +55,7 @@ public final class AddressesCommand {
   /**
    * @param force publishes what this machine cannot reach. It is off because clients that are given
    *     only wrong addresses never hear of the right ones. Give it for addresses of another
-   *     network. Nothing was measured. See journal/clients-find-the-servers.md.
+   *     network. Nothing was measured. See journal/decisions/clients/clients-find-the-servers.md.
    */
   @Command(name = "set", description = "Publishes these addresses in place of any others.")
   void set(

@@ -38,7 +38,8 @@ final class Changes {
 
   /**
    * It is off because the work already yields to a busy store. Give it if clients watch the subtree
-   * and cannot take its events so fast. See journal/commands-for-large-trees.md.
+   * and cannot take its events so fast. See
+   * journal/decisions/operations/commands-for-large-trees.md.
    */
   @Option(
       names = "--rate",

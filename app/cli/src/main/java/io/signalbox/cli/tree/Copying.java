@@ -46,7 +46,7 @@ final class Copying {
 
   /**
    * It is off because it undoes what clients have set since. Give it once you have read the list of
-   * nodes that differ. See journal/commands-for-large-trees.md.
+   * nodes that differ. See journal/decisions/operations/commands-for-large-trees.md.
    */
   @Option(names = "--overwrite", description = "Also set the nodes whose data or ACL differ.")
   private boolean overwrites;

@@ -56,7 +56,7 @@ final class RmCommand implements Callable<Integer> {
 
   /**
    * It is off because an owner is not told, and goes on trusting its lock. Give it if you know that
-   * nobody relies on them. See journal/commands-for-large-trees.md.
+   * nobody relies on them. See journal/decisions/operations/commands-for-large-trees.md.
    */
   @Option(
       names = "--ephemerals",

@@ -1,6 +1,6 @@
 /**
  * Where Linux runs a process's loops, and which of them goes first. Start at {@link ThreadPlacer}.
- * See journal/cores-for-relays.md.
+ * See journal/decisions/requests/cores-for-relays.md.
  */
 @NullMarked
 package io.signalbox.netty.cores;

@@ -163,7 +163,7 @@ public final class ClientTraits {
   /**
    * Whether a client that may list late, and makes this call before it has had any reply, is likely
    * to bear one out of turn. It is Go, unless it is Node.js and has lost calls with an earlier
-   * connection (journal/bug-go-went-unmarked.md).
+   * connection (journal/bugs/watches/bug-go-went-unmarked.md).
    */
   public static boolean likelyMatchesByXid(Call first) {
     return first.xid() != 0 && !(first.request() instanceof Request.Auth);
@@ -256,7 +256,7 @@ public final class ClientTraits {
    * C reads a multi's steps whatever the header says. kazoo raises only the header's error, and its
    * own queue ignores the steps. ClickHouse ends its session at steps behind an error. So a refusal
    * that is not the steps' fault is in both only for a client that may be kazoo
-   * (journal/bug-a-refused-multi-ended-clickhouses-session.md).
+   * (journal/bugs/clients/bug-a-refused-multi-ended-clickhouses-session.md).
    */
   private Reply adaptFailure(Request.Multi multi, Reply reply) {
     boolean mayBeKazoo = !has(SHORT_HANDSHAKE) && !has(CLICKHOUSE);

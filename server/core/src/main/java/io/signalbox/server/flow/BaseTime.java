@@ -11,7 +11,7 @@ import java.time.InstantSource;
  * <p>A loop that probed alone would measure the queue that the others keep in the store, and they
  * would raise their targets in turn. So a probe begins only with a second of the wall clock, and
  * only once in a period, whose start brings all loops together again
- * (journal/admission-over-a-slow-store.md).
+ * (journal/decisions/capacity/admission-over-a-slow-store.md).
  */
 final class BaseTime {
   /** A store that is quicker needs no more room than a window has at first. */

@@ -8,7 +8,8 @@ import java.time.InstantSource;
  *
  * <p>A loop that held back alone would measure the queue that other loops keep in the store, and
  * they would raise their targets in turn. So all hold back at once, in a <i>lull</i>, which goes by
- * the wall clock. If clocks disagree, a flood is felt more (journal/failures-at-the-peak.md).
+ * the wall clock. If clocks disagree, a flood is felt more
+ * (journal/measurements/failures-at-the-peak.md).
  */
 final class Lulls {
   private static final int PERIOD_MILLIS = 3000;

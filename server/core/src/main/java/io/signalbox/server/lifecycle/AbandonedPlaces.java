@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one loop's new sessions from finding a place in a lock's queue that their clients took in
- * an earlier session (journal/bug-a-stalled-proxy-gave-a-lock-two-holders.md).
+ * an earlier session (journal/bugs/sessions/bug-a-stalled-proxy-gave-a-lock-two-holders.md).
  *
  * <p>Curator gives a session up by its own clock, which runs through outages, and opens another. A
  * waiter then lists the queue again, and takes the lock if its old node is first, though that is

@@ -226,7 +226,7 @@ public final class Admission {
   /**
    * On slow disks a fresh version costs a third of a resumption's time. One that is plainly in
    * order needs none, since its commit checks what it rests on
-   * (journal/a-resumption-in-two-syncs.md).
+   * (journal/decisions/sessions/a-resumption-in-two-syncs.md).
    */
   private void attachAtKnownVersion(
       ManagedConnection connection,

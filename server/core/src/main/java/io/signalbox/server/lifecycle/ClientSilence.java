@@ -16,7 +16,7 @@ import java.util.List;
  * <p>An owner's replies stop with its lease. Some clients then ping, because they hear nothing, and
  * others never do, and are hung up on. Only a lull tells them apart. If the owner's batch cannot
  * end within the lease anyway, that lull begins early, so that the hang-up leaves time to come back
- * (journal/a-lull-tells-clients-apart.md).
+ * (journal/decisions/sessions/a-lull-tells-clients-apart.md).
  */
 final class ClientSilence implements Check {
   /** Fewer looks that found new replies may only have met the ends of a stall. */

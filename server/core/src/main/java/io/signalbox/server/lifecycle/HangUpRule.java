@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  * <p>The time is up at {@link Deadlines#lastChance} after the session's last heartbeat. That leaves
  * a third of its timeout for a next server that is silent too, and a pause before each handshake.
  * Most clients would give up by themselves a second later, so a false alarm costs them little
- * (journal/bug-a-server-kept-clients-that-it-could-not-keep-alive.md).
+ * (journal/bugs/sessions/bug-a-server-kept-clients-that-it-could-not-keep-alive.md).
  */
 final class HangUpRule {
   /** However long the timeout, a stale frame waits no longer for a fresh one. */

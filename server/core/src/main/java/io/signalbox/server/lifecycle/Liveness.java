@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * outstanding, so during a long batch it cannot be told from a paused one. If such a client
  * {@linkplain ClientSilence owns nothing}, each reply that its machine takes keeps its session
  * going, unless a limit has delayed the call. So do events, which then need not wait for a ping
- * (journal/an-event-need-not-wait-for-a-ping.md). An owner is hung up on in time to come back
- * (journal/bug-a-paused-client-kept-its-lock-during-a-batch.md).
+ * (journal/decisions/watches/an-event-need-not-wait-for-a-ping.md). An owner is hung up on in time
+ * to come back (journal/bugs/sessions/bug-a-paused-client-kept-its-lock-during-a-batch.md).
  */
 final class Liveness extends LeaseRenewal {
   private enum Pinged {
@@ -329,7 +329,7 @@ final class Liveness extends LeaseRenewal {
 
   /**
    * Some clients match replies by order alone, so a pong goes ahead only when silence would cost
-   * the connection anyway (journal/answers-in-the-order-of-asking.md).
+   * the connection anyway (journal/decisions/clients/answers-in-the-order-of-asking.md).
    */
   @Override
   protected boolean cannotWaitForPong(long nowNanos) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Its ephemeral creates wait. But a sequential one only joins a queue, and its name tells a
  * session that has seen nothing of the tree nothing of who is ahead. So that is answered, and all
  * that the session asks afterwards waits instead, on this connection or a later one
- * (journal/bug-a-place-in-a-queue-waited-for-the-embargo.md).
+ * (journal/bugs/recovery/bug-a-place-in-a-queue-waited-for-the-embargo.md).
  */
 final class LockGracePeriod implements Check {
   private static final Duration POLL = Duration.ofMillis(500);

@@ -52,7 +52,8 @@ import org.jspecify.annotations.Nullable;
  * Its abandoned attempts commit all the same: the first is the fence, and the second is suspect,
  * and says so in its heartbeat. That shows the third that no write can land. So it is answered
  * while its commit is under way, if that heartbeat covers the frame as it would for a {@link Lease}
- * (journal/settled-by-the-reconnect.md). Nothing else is served until the commit.
+ * (journal/decisions/sessions/settled-by-the-reconnect.md). Nothing else is served until the
+ * commit.
  */
 final class SessionAttach implements UnitOfWork {
   /** When a handshake came and was read, and a version from before its client can have given up. */

@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * Has a server pass on the clients of another that is being restarted, so that they end up where
  * they can stay. A server cannot name a place for a client. It can only hang up, and the client
  * then tries its next address. It does so once for each session, since a client may know no better
- * server. All loops share it. See journal/rolling-a-cluster.md.
+ * server. All loops share it. See journal/decisions/operations/rolling-a-cluster.md.
  */
 public final class Detour {
   /** So long after the last word of the operator's command, the server takes everybody again. */

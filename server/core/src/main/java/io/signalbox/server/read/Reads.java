@@ -28,7 +28,8 @@ public final class Reads {
 
   /**
    * Fewer go if they list many wide directories, as after a lost rack: about so many names in all.
-   * Those that list the same one in a trip count once. See journal/a-herd-of-wide-listings.md.
+   * Those that list the same one in a trip count once. See
+   * journal/decisions/watches/a-herd-of-wide-listings.md.
    */
   private static final int MAX_RELISTED_NAMES = 3072;
 

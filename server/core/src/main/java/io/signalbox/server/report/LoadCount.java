@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts all that one loop answers and sends, by client and by path. It exists only for the second
- * in which somebody looks, and is then handed to another loop (journal/top-and-du.md).
+ * in which somebody looks, and is then handed to another loop
+ * (journal/decisions/operations/top-and-du.md).
  */
 public final class LoadCount {
   public static final Duration SPAN = Duration.ofSeconds(1);

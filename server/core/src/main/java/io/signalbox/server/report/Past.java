@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * A whole cluster's last day, of which every server has a copy. Both lists are oldest first
- * (journal/a-day-in-the-console.md).
+ * (journal/decisions/operations/a-day-in-the-console.md).
  */
 public record Past(List<Point> points, List<Event> events) {
   public static final Past NONE = new Past(List.of(), List.of());

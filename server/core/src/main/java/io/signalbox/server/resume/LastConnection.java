@@ -92,7 +92,8 @@ final class LastConnection {
 
   /**
    * Whether that list is from before the client's last reply, and an earlier connection has
-   * answered a piece of one that is no older (journal/bug-a-guess-dropped-a-list-of-watches.md).
+   * answered a piece of one that is no older
+   * (journal/bugs/watches/bug-a-guess-dropped-a-list-of-watches.md).
    */
   boolean isLeftOver(long zxid) {
     return isOld(zxid) && first != null && zxid <= first.cutListZxid();

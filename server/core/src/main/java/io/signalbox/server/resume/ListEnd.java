@@ -37,12 +37,12 @@ import org.jspecify.annotations.Nullable;
  * behind it, or until pings or the {@linkplain LastConnection tally} show that there is none. Go
  * sends a further piece only when the last has been answered, so such a piece is answered ahead of
  * its turn, but only if the client is known not to be Node.js, which would lose a call at that
- * (journal/where-a-list-of-watches-ends.md). Node.js hides an event too many, so it gets those in
- * doubt at once.
+ * (journal/decisions/watches/where-a-list-of-watches-ends.md). Node.js hides an event too many, so
+ * it gets those in doubt at once.
  *
  * <p>If Go's connection breaks between two pieces, it goes on with that list on its next one,
  * beside a new list. The old one's last piece ends nothing
- * (journal/bug-the-rest-of-an-old-list-ended-a-new-one.md).
+ * (journal/bugs/watches/bug-the-rest-of-an-old-list-ended-a-new-one.md).
  */
 final class ListEnd {
 

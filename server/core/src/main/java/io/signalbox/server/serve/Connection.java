@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A loop has thousands of connections, and each has left the processor's caches when its next
  * request comes. So its {@link CallTimer}, {@link Gate}, {@link CallInbox} and {@link Outbox} are
  * its superclasses and not objects of their own, and a request changes only their primitive fields
- * (journal/a-flat-connection.md).
+ * (journal/decisions/requests/a-flat-connection.md).
  */
 public abstract class Connection extends CallTimer
     implements Link.Receiver, ServingContext.TurnTaker {

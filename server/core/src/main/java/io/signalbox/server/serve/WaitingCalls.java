@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The decoded and unanswered calls of all one loop's connections. Each has a numbered <i>place</i>,
  * which leads to that of its connection's next call. A connection keeps only such numbers. So it
  * needs no queue of its own, which would be cold whenever a call came, and the collector need not
- * search old connections for young calls (journal/a-flat-connection.md).
+ * search old connections for young calls (journal/decisions/requests/a-flat-connection.md).
  */
 final class WaitingCalls {
   /** In place of a place. */

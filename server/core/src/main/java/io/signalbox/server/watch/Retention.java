@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * <p>Events go once a reply has followed them, and that is minutes ago, since a slow link may be so
  * far behind. The others stay for as long as the session's share has room. When it has none, the
  * client is sent on: its next connection repeats them, and answers its list of watches with a new
- * zxid. Only if that cannot help are they <i>shed</i> (journal/bug-time-passed-for-a-receipt.md).
+ * zxid. Only if that cannot help are they <i>shed</i>
+ * (journal/bugs/watches/bug-time-passed-for-a-receipt.md).
  *
  * <p>Events lie in the session's log and in the shared feed, among changes that were not sent to
  * it. When those must go and the events must not, the {@link LogPacker} <i>folds</i> that stretch.

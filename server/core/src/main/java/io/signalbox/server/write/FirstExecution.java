@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A batch's first execution, on its own loop, which is all that nearly every batch needs. Its first
  * attempt has no other copy, so a transaction that several share needs only one receipt
- * (journal/one-receipt-for-a-transaction.md). That attempt's replies stay here and not in the
- * store, since the connection that awaits them cannot outlive this loop.
+ * (journal/decisions/requests/one-receipt-for-a-transaction.md). That attempt's replies stay here
+ * and not in the store, since the connection that awaits them cannot outlive this loop.
  */
 final class FirstExecution extends LocalExecution {
   private final WriteListener listener;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Reads for a session's next write while its last reply is on the way, so that the write takes one
  * trip to the store. It expects a write to the node that the session last wrote, as in a loop of
  * sets or at a lock's release, and only after a kind of call that such a write has lately followed
- * at once. A wrong guess costs a read. See journal/a-few-clients-that-wait.md.
+ * at once. A wrong guess costs a read. See journal/decisions/requests/a-few-clients-that-wait.md.
  *
  * <p>It is for a loop with a few clients. Many gain more by sharing their trips and transactions.
  */

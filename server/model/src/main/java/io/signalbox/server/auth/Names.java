@@ -11,7 +11,8 @@ import org.apache.zookeeper.data.Id;
 /**
  * Compares ids in Jute's form, in which ACLs are stored: the scheme and then the id, each after its
  * length. A connection's ids are packed into one array, each after its hash and its length. So a
- * check decodes nothing, and touches one cold object (journal/judging-an-acl-in-place.md).
+ * check decodes nothing, and touches one cold object
+ * (journal/decisions/requests/judging-an-acl-in-place.md).
  */
 final class Names {
   private static final int HEAD_BYTES = 2 * Integer.BYTES;

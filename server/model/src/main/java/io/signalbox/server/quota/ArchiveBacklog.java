@@ -6,8 +6,9 @@ import java.util.Optional;
 
 /**
  * How much room the changes take that the archiver has yet to read. The store has their only copy,
- * so it refuses new ones sooner than drop them (journal/bug-a-dead-archiver-lost-history.md). A
- * backlog that no archiver has claimed refuses nothing.
+ * so it refuses new ones sooner than drop them
+ * (journal/bugs/recovery/bug-a-dead-archiver-lost-history.md). A backlog that no archiver has
+ * claimed refuses nothing.
  */
 public enum ArchiveBacklog {
   NEGLIGIBLE,

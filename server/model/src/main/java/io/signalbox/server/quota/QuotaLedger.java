@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>That takes a fresh read version, so a transaction at an older one conflicts on the usage that
  * it went by. At any version it conflicts with a change to the limits, which it may not have seen.
  * A request that keeps losing to such changes has them wait
- * (journal/bug-a-new-quota-misses-writes-under-way.md).
+ * (journal/bugs/capacity/bug-a-new-quota-misses-writes-under-way.md).
  */
 public final class QuotaLedger {
   /**

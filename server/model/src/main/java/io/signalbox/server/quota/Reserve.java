@@ -26,10 +26,11 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>Past the second mark it admits no ordinary write, and only a few hundred others a second,
- * whose events stay in the store for a while (journal/a-full-store-still-coordinates.md). An
- * ephemeral must then be as small as a lock's, and the whole cluster gets a bounded number of them
- * beyond each session's first two (journal/bug-ephemerals-outgrew-a-full-store.md). Past the third
- * mark the store takes none. A full {@link ArchiveBacklog} counts as a full store.
+ * whose events stay in the store for a while
+ * (journal/decisions/capacity/a-full-store-still-coordinates.md). An ephemeral must then be as
+ * small as a lock's, and the whole cluster gets a bounded number of them beyond each session's
+ * first two (journal/bugs/capacity/bug-ephemerals-outgrew-a-full-store.md). Past the third mark the
+ * store takes none. A full {@link ArchiveBacklog} counts as a full store.
  */
 public final class Reserve {
   /** Of a node's path, data and ACL. */

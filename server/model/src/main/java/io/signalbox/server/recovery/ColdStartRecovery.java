@@ -27,7 +27,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * What follows the store's {@link Restarts}, any of which may have been on snapshots of its disks.
  * Zxids go by time, so they jump at each one and nothing is used up. Sequential names do not, so
- * they jump only if a process can prove a loss (journal/every-cold-start-may-be-a-rollback.md).
+ * they jump only if a process can prove a loss
+ * (journal/decisions/recovery/every-cold-start-may-be-a-rollback.md).
  */
 public final class ColdStartRecovery {
   /** A clock that is further ahead of the store's last date is taken to be wrong. */

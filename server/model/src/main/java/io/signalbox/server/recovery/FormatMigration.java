@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Raises a stopped tree of an older release to the oldest format that this one writes. Only the
  * mark changes, since every older row can still be read. An older server that was merely paused
- * stops when it sees the mark. See journal/migrating-a-stopped-cluster.md.
+ * stops when it sees the mark. See journal/decisions/operations/migrating-a-stopped-cluster.md.
  */
 public final class FormatMigration {
   private FormatMigration() {}

@@ -7,7 +7,7 @@ import java.util.TreeSet;
 
 /**
  * The parents whose names are nearest to 2^31, which an offset for all could take across that. Each
- * gets an offset of its own (journal/bug-a-margin-took-names-past-an-int.md).
+ * gets an offset of its own (journal/bugs/recovery/bug-a-margin-took-names-past-an-int.md).
  */
 public final class HighCounters {
   /** Each takes two of the few steps that offsets have. */

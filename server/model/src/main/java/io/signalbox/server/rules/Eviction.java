@@ -12,7 +12,7 @@ import io.signalbox.server.schema.sessions.Sessions;
  * So its last connection is fenced as by any newer one, and its client's next handshake is answered
  * with "expired". But it lives, and keeps its ephemerals, for as long as its last heartbeat says.
  * That outlasts the trust of a client that hears nothing of all this
- * (journal/taking-a-lock-away.md).
+ * (journal/decisions/sessions/taking-a-lock-away.md).
  */
 public final class Eviction {
   private Eviction() {}

@@ -14,7 +14,8 @@ import java.util.List;
 /**
  * Counts the stored nodes below one, as its {@link ReadView} loads one batch after another. Only a
  * node's own list tells whether it has children, so each costs a scan, which for most is empty.
- * Nothing is kept of a node once it has been scanned. See journal/counting-descendants.md.
+ * Nothing is kept of a node once it has been scanned. See
+ * journal/decisions/requests/counting-descendants.md.
  */
 public final class DescendantCount {
   /** A bigger subtree could not be read while its version lasts. */

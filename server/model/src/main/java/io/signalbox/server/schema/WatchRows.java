@@ -24,8 +24,9 @@ import java.util.stream.Stream;
 
 /**
  * The rows that hold watches and their events, as a planned move or promotion copies them to
- * another store (journal/a-move-copies-the-watch-rows.md). Each store encodes versionstamps in its
- * own way, so a <i>portable</i> row has its versionstamp in eight bytes. Backups hold such rows.
+ * another store (journal/decisions/migration/a-move-copies-the-watch-rows.md). Each store encodes
+ * versionstamps in its own way, so a <i>portable</i> row has its versionstamp in eight bytes.
+ * Backups hold such rows.
  */
 public final class WatchRows {
   private static final Versionstamps PORTABLE = new Versionstamps(new BigEndianVersionstamps(32));

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>LinkedIn's client can hand back only a number, so a cursor is a hash of the last child's path.
  * A server that remembers the path names it in the request. Any other has to find it among all the
- * children. See journal/listing-with-a-cursor.md.
+ * children. See journal/decisions/clients/listing-with-a-cursor.md.
  */
 public record ListPage(Request.ListPage request) implements ReadOperation {
   /** What a stock client accepts, less the rest of the reply. */

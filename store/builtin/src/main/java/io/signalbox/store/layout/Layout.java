@@ -82,7 +82,7 @@ public record Layout(
   /**
    * Whether the format is older than any that this release writes. Its nodes open such a store only
    * while they hear no older node, and serve once their leader has raised the format. See
-   * journal/migrating-a-stopped-cluster.md.
+   * journal/decisions/operations/migrating-a-stopped-cluster.md.
    */
   public boolean awaitsMigration() {
     return format < Release.CURRENT.oldestFormat();

@@ -3,7 +3,7 @@ package io.signalbox.store.layout;
 /**
  * How many copies a store should keep of everything, and how many nodes should vote, once it has
  * that many. Five voters beside three copies let a voter that has lost power rejoin while another
- * node is down: see journal/five-voters-with-three-copies.md.
+ * node is down: see journal/decisions/store/five-voters-with-three-copies.md.
  *
  * @param code the copies, and a bit for five voters whatever the copies. That is of format 0.6.
  */

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /**
  * What a process leaves in its machine's memory, so that the next can prove that the disk has every
  * promise. That one is then its <i>heir</i>, and no worse than the same process after a pause. The
- * argument is in journal/a-crash-is-a-pause.md.
+ * argument is in journal/decisions/store/a-crash-is-a-pause.md.
  */
 final class CrashMark {
   private static final int HEIR = 0;

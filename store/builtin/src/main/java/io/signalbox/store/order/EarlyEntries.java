@@ -12,7 +12,8 @@ import java.util.TreeMap;
 /**
  * The <i>early</i> entries of one node's order log: those that were made before most replicas had
  * synced their sections. Such an entry is in the log only together with those sections, until a
- * synced record of the log says that it has committed. See journal/one-sync-at-every-rate.md.
+ * synced record of the log says that it has committed. See
+ * journal/decisions/store/one-sync-at-every-rate.md.
  */
 final class EarlyEntries {
   private final TreeMap<Long, Early> byRound = new TreeMap<>();

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * How far essential transactions may take the data past its high-water mark. Deletes leave their
  * events in the store for a while, and without a second mark those could run it out of memory. New
  * sessions and their locks go on until a third mark, which leaves room to repair a node
- * (journal/bug-a-crowd-of-sessions-outgrows-a-full-store.md).
+ * (journal/bugs/capacity/bug-a-crowd-of-sessions-outgrows-a-full-store.md).
  */
 final class Headroom {
   private static final Logger LOG = LoggerFactory.getLogger(Headroom.class);

@@ -15,7 +15,7 @@ import java.util.List;
  *
  * <p>One current replica can answer all of a partition's reads, so bundles stop only while it has
  * none. The rest of its majority may fall far behind. From then on the leader orders as many bytes
- * as the last of them applies (journal/one-slow-survivor.md).
+ * as the last of them applies (journal/decisions/store/one-slow-survivor.md).
  */
 final class ReplicaLag {
   /** A replica that is so many periods behind is no longer current. */

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 /**
  * Lends a node's {@link Resolver} to a loop of its own, for one large {@link Batch} at a time. A
  * small one is judged at once, since waking a thread would take longer. It belongs to the main
- * loop, and outlasts a term. See journal/the-leaders-threads.md.
+ * loop, and outlasts a term. See journal/decisions/store/the-leaders-threads.md.
  */
 final class ResolverLoop {
   /** That makes a small batch one of up to 16 kB, which takes about a tenth of a millisecond. */

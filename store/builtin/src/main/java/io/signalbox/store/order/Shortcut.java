@@ -14,7 +14,8 @@ import java.util.List;
  *
  * <p>As a rule the entry is then {@linkplain EarlyEntries early}. In a store with little to do it
  * <i>carries</i> the sections instead, so that each node syncs only one file. Those bytes stay in
- * every node's heap until the next checkpoint. See journal/one-sync-at-every-rate.md.
+ * every node's heap until the next checkpoint. See
+ * journal/decisions/store/one-sync-at-every-rate.md.
  */
 final class Shortcut {
   private static final long TICKS_PER_SECOND = Duration.ofSeconds(1).dividedBy(OrderNode.TICK);

@@ -191,7 +191,7 @@ final class Checkpoints {
   /**
    * The next checkpoint is due after about as much log as there is data, which bounds both the
    * writing and the time to restart. Chance keeps nodes from all writing theirs at once. Rarer ones
-   * and partial ones were weighed in journal/what-the-disk-is-asked-for.md.
+   * and partial ones were weighed in journal/decisions/store/what-the-disk-is-asked-for.md.
    */
   private void scheduleNext() {
     long interval = Math.max(LongStream.of(fileBytes).sum(), context.tuning().checkpointBytes());

@@ -5,6 +5,6 @@
  *
  * <p>One process cannot commonly hold the job's sockets. So servers hold them, and pass each frame
  * to the process that has the tree, behind the number of its connection. See
- * journal/a-quiet-host-and-a-floor.md.
+ * journal/decisions/testing/a-quiet-host-and-a-floor.md.
  */
 package io.signalbox.bench.floor;

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * A few clients in a hurry take paths that the crowd of a chaos run does not: one thread runs
  * another loop's tasks, and rows are read before their write has come. See
- * journal/racing-a-few-clients.md.
+ * journal/experiments/racing-a-few-clients.md.
  */
 @SuppressWarnings("try") // ZooKeeper's close can be interrupted.
 class RacingClientsTest {

@@ -11,8 +11,9 @@ import java.util.function.Consumer;
 /**
  * Gives an archive's changes times that go back only at a {@link ClockJump}. A time that is too
  * high would move every later change with it. So it keeps none that either the archiver's clock or
- * half of the servers' have yet to reach (journal/bug-a-wrong-clock-ruined-the-archive.md). Once
- * those have agreed, it goes by the steady clock whenever they do not.
+ * half of the servers' have yet to reach
+ * (journal/bugs/recovery/bug-a-wrong-clock-ruined-the-archive.md). Once those have agreed, it goes
+ * by the steady clock whenever they do not.
  */
 final class ArchiveClock {
   /** Clocks that are no further apart agree. */

@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * Keeps a store from serving once its tree goes elsewhere, by an export or a planned move. A server
  * that is paused or cut off looks stopped, so it is the store that is stopped
- * (journal/bug-a-paused-server-is-taken-for-stopped.md).
+ * (journal/bugs/migration/bug-a-paused-server-is-taken-for-stopped.md).
  */
 public final class Move {
   /**

@@ -14,7 +14,8 @@ import java.util.stream.StreamSupport;
 /**
  * A copy's items after a loss. No client may resume its session: it may have heard of what was
  * lost, if only by an event. And no place in a lock's queue is kept, since a recipe would go on
- * with it in its next session (journal/bug-a-prompt-restore-gave-a-held-lock-away.md).
+ * with it in its next session
+ * (journal/bugs/recovery/bug-a-prompt-restore-gave-a-held-lock-away.md).
  */
 final class WithoutClients implements Iterable<Item> {
   private final Iterable<Item> items;

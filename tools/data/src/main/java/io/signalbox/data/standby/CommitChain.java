@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@link Replica}'s transactions that are not yet known to have committed. Each commits only if
  * the one before it does, so a group need not wait for the sync of the last
- * (journal/a-standby-overlaps-its-commits.md). After one has failed, every wait throws {@link
- * TransferFailure}.
+ * (journal/decisions/recovery/a-standby-overlaps-its-commits.md). After one has failed, every wait
+ * throws {@link TransferFailure}.
  */
 final class CommitChain {
   /** Each group keeps the nodes that it changes in memory. */

@@ -13,7 +13,8 @@ import java.util.function.BooleanSupplier;
 /**
  * Checks the operator's word that a primary is down, by listening for its {@link Pulse} in the
  * standby's store. A silence counts only while it is watched: whatever pauses its observer may have
- * paused the standby's process too (journal/bug-forced-promotion-beside-a-live-primary.md).
+ * paused the standby's process too
+ * (journal/bugs/recovery/bug-forced-promotion-beside-a-live-primary.md).
  */
 public final class PrimaryDownCheck {
   /** A link on which an answer takes longer carries no change, since no version lasts so long. */

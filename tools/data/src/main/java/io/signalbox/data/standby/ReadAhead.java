@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Cuts some batches into the parts of a {@link Draft}, of which there is at least one, and reads
  * their nodes before they are needed. A read waits behind the store's work on earlier parts, so
- * several are under way (journal/a-standby-waited-for-its-own-loop.md).
+ * several are under way (journal/decisions/recovery/a-standby-waited-for-its-own-loop.md).
  */
 final class ReadAhead {
   /** These two bound the nodes in memory. On FoundationDB each may bring 16 kB. */

@@ -291,7 +291,7 @@ public final class Standby {
 
   /**
    * A primary that was taken for down may only have been cut off. So this process stays until it
-   * has reached that and stopped it (journal/bug-a-cut-off-primary-serves-on.md).
+   * has reached that and stopped it (journal/bugs/recovery/bug-a-cut-off-primary-serves-on.md).
    */
   private Optional<End> endPromoted() {
     State state = store.look(StandbyTable::state).orElseThrow();

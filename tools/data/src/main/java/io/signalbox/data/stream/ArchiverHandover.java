@@ -13,7 +13,8 @@ import java.util.Optional;
 /**
  * Gives the cursor with which a store {@linkplain ChangeStream#start starts} its stream when it
  * takes the place of one that had an archiver. So the archive gets the changes from before its
- * archiver's start there (journal/bug-the-archive-missed-a-move-and-a-second-fork.md).
+ * archiver's start there
+ * (journal/bugs/recovery/bug-the-archive-missed-a-move-and-a-second-fork.md).
  */
 public final class ArchiverHandover {
   private ArchiverHandover() {}

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The order is known only as far as the stripe that is furthest behind, and large transactions
  * leave the stripes very uneven. So it keeps what it has read beyond that, and reads on while its
- * caller is busy (journal/keeping-up.md). Its state belongs to the store's loop.
+ * caller is busy (journal/decisions/recovery/keeping-up.md). Its state belongs to the store's loop.
  */
 public final class StreamReader {
   /** More than the busiest store writes in a round trip, or a reader would never catch up. */

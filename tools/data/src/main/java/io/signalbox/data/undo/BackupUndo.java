@@ -43,13 +43,13 @@ import org.jspecify.annotations.Nullable;
  * many sequential names as the {@link Margin} of a loss.
  *
  * <p>Nor can it tell whether a name was sequential, so each node comes back under its own name or
- * not at all (journal/bug-an-undo-from-a-backup-invented-a-node.md).
+ * not at all (journal/bugs/recovery/bug-an-undo-from-a-backup-invented-a-node.md).
  */
 public final class BackupUndo {
   /**
    * With one more for each minute of the backup's age, this is all that an ACL's version skips. A
    * later loss only lifts that to a floor, so it must stay far below the margin of any loss
-   * (journal/bug-an-acl-version-came-again-after-an-undo.md).
+   * (journal/bugs/recovery/bug-an-acl-version-came-again-after-an-undo.md).
    */
   private static final long ACL_MARGIN = 1000;
 

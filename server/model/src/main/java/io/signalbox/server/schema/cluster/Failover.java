@@ -18,7 +18,7 @@ import java.util.OptionalLong;
 
 /**
  * What keeps a primary and its promoted standby from both serving, or both granting a lock
- * (journal/a-standby.md).
+ * (journal/decisions/recovery/a-standby.md).
  *
  * <p>A primary is <i>stopped</i> by a marker that comes with every server's tail. No reply, write
  * or heartbeat counts before the watermark has reached it, and no watermark passes that marker.

@@ -6,7 +6,7 @@ import java.time.Duration;
  * How many sequential names, or versions, a node is taken to have used up in a span of lost
  * history. Every kind of loss skips the same number for the same span, and that rises faster than a
  * node uses them. So whatever goes back to an earlier state also clears a loss that it knows
- * nothing of (journal/bug-each-loss-had-its-own-margin.md).
+ * nothing of (journal/bugs/recovery/bug-each-loss-had-its-own-margin.md).
  */
 public final class Margin {
   /** A parent that keeps up more than this passes 2^31 within 25 days by itself. */

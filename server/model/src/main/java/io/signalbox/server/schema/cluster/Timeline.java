@@ -55,7 +55,10 @@ public record Timeline(
   /** For clocks that differ, and for the 100 s that FoundationDB skips at each recovery. */
   private static final Duration SLACK = Duration.ofHours(1);
 
-  /** A copy then stays above its original for a year (journal/a-copy-leads-its-original.md). */
+  /**
+   * A copy then stays above its original for a year
+   * (journal/decisions/recovery/a-copy-leads-its-original.md).
+   */
   private static final Duration LEAD = Duration.ofDays(183);
 
   /** A branch that is further back counts as unrelated. */

@@ -14,7 +14,7 @@ import java.util.List;
  * Keeps a node from getting a version again that it had in lost history, where a client may have
  * read it. A loss rewrites no node. Each skips the loss's margin when it is next changed, so a
  * version that was kept stays good for a conditional write
- * (journal/bug-lost-versions-came-again.md). Servers have this as a marker.
+ * (journal/bugs/recovery/bug-lost-versions-came-again.md). Servers have this as a marker.
  */
 public record VersionSkips(List<Skip> skips, NameOffsets names) {
   public static final VersionSkips NONE = new VersionSkips(List.of(), NameOffsets.NONE);

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  * appends its changes to one of a few logs, whose entries a reader merges by versionstamp.
  *
  * <p>Changes that have no room in their transaction are a <i>parcel</i>, which is committed ahead
- * of it. Its entry then only names that (journal/changes-written-ahead.md).
+ * of it. Its entry then only names that (journal/decisions/recovery/changes-written-ahead.md).
  *
  * <p>While it is off it costs nothing. Writers learn its {@link Mode} from a marker that comes with
  * their tail, and a change of mode aborts them through the key on which they already depend for the

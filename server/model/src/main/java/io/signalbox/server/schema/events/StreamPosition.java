@@ -3,7 +3,7 @@ package io.signalbox.server.schema.events;
 /**
  * A place in the {@link ChangeStream} between two transactions. Only from such a place can it be
  * read or trimmed, since all the changes of a transaction lie under its first zxid. So a change's
- * zxid is no position (journal/bug-standby-skips-writes.md).
+ * zxid is no position (journal/bugs/recovery/bug-standby-skips-writes.md).
  */
 public final class StreamPosition implements Comparable<StreamPosition> {
   /** Before every change. */

@@ -4,7 +4,8 @@ package io.signalbox.server.schema.events;
  * Where a store lists the subscribers of one-shot watches. It goes through these in order. A
  * transaction must go by the layout of its read version, or of a later one.
  *
- * <p>journal/subscribers-beside-their-node.md says why no event is lost on the way.
+ * <p>journal/decisions/watches/subscribers-beside-their-node.md says why no event is lost on the
+ * way.
  */
 public enum SubscriberLayout {
   /** In groups of their own, as before the format 0.6. */

@@ -8,7 +8,7 @@ import io.signalbox.server.schema.keys.TransactionBuilder;
 
 /**
  * Keeps transactions that do not see each other from passing a hard limit together, by conflicts
- * alone: nothing is stored (journal/bug-concurrent-writers-passed-a-hard-quota.md).
+ * alone: nothing is stored (journal/bugs/capacity/bug-concurrent-writers-passed-a-hard-quota.md).
  *
  * <p>The last quarter of the limit is cut into <i>shares</i>. A transaction that finds that quarter
  * free takes a turn at as many shares as its growth needs, from a random one on. So all who overlap
