@@ -86,7 +86,9 @@ final class S3Folder implements BackupFolder {
                     .stream()
                     .map(it -> it.key().substring(prefix.length()))
                     .toList());
-    for (int end = prefix.indexOf('/'); names.isEmpty() && end > 0; end = prefix.indexOf('/', end + 1)) {
+    for (int end = prefix.indexOf('/');
+        names.isEmpty() && end > 0;
+        end = prefix.indexOf('/', end + 1)) {
       String key = prefix.substring(0, end);
       if (isSeen(() -> client.headObject(it -> it.bucket(bucket).key(key)) != null)) {
         throw new IOException(
@@ -173,7 +175,8 @@ final class S3Folder implements BackupFolder {
       String after = change.apply(before);
       byte[] bytes = after.getBytes(UTF_8);
       Optional<String> tag = head.map(HeadObjectResponse::eTag);
-      if (after.equals(before) || upload(name, tag, new ByteArrayInputStream(bytes), bytes.length)) {
+      if (after.equals(before)
+          || upload(name, tag, new ByteArrayInputStream(bytes), bytes.length)) {
         return;
       }
     }
@@ -206,13 +209,18 @@ final class S3Folder implements BackupFolder {
 
   private void download(String name, HeadObjectResponse head, OutputStream out) throws IOException {
     for (long from = 0; from < head.contentLength(); ) {
-      String range = "bytes=" + from + "-" + (Math.min(from + PART_BYTES, head.contentLength()) - 1);
+      String range =
+          "bytes=" + from + "-" + (Math.min(from + PART_BYTES, head.contentLength()) - 1);
       byte[] part =
           call(
               () ->
                   client
                       .getObjectAsBytes(
-                          it -> it.bucket(bucket).key(prefix + name).range(range).ifMatch(head.eTag()))
+                          it ->
+                              it.bucket(bucket)
+                                  .key(prefix + name)
+                                  .range(range)
+                                  .ifMatch(head.eTag()))
                       .asByteArrayUnsafe());
       if (part.length == 0) {
         throw new IOException("S3 has sent none of " + range);
@@ -274,7 +282,9 @@ final class S3Folder implements BackupFolder {
 
     void sendInParts(InputStream in, int partBytes) throws IOException {
       String id =
-          client.createMultipartUpload(it -> it.bucket(bucket).key(key).metadata(metadata)).uploadId();
+          client
+              .createMultipartUpload(it -> it.bucket(bucket).key(key).metadata(metadata))
+              .uploadId();
       try {
         List<CompletedPart> parts = new ArrayList<>();
         for (byte[] part; (part = in.readNBytes(partBytes)).length > 0; ) {
@@ -318,7 +328,8 @@ final class S3Folder implements BackupFolder {
     if (failure instanceof S3Exception refusal) {
       why =
           switch (refusal.statusCode()) {
-            case 403 -> "S3 denies access: check the credentials, the bucket's policy and the clock";
+            case 403 ->
+                "S3 denies access: check the credentials, the bucket's policy and the clock";
             case 412 -> "another backup has replaced it meanwhile";
             default -> why;
           };
