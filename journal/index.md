@@ -683,6 +683,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [A hundred million znodes](measurements/a-hundred-million-znodes.md)
 - 2027-01-10 [Figures from the earlier manual](measurements/figures-from-the-earlier-manual.md)
 - 2027-01-10 [Four times the machines](measurements/four-times-the-machines.md)
+- 2027-01-10 [Ten minutes at the target rate, and faults at 70% of it](measurements/ten-minutes-at-the-target-rate.md)
 - 2027-01-10 [The main job after the first changes](measurements/the-main-job-after-the-first-changes.md)
 - 2027-01-10 [The main job with one sync and cores of its own](measurements/the-main-job-with-own-cores.md)
 - 2027-01-10 [What applying costs](measurements/what-applying-costs.md)
