@@ -87,3 +87,7 @@ The goal of 3.4 is missed. What we know of the gap is on the servers' machines, 
 That six servers would saturate near 85,000, as 0.5's figures suggested. The first run offered up to 135,000, and never saturated them.
 
 That the packets to the store were most of what a large cluster's server pays extra.
+
+## The third question: the release
+
+Does release 0.6 still scale as e2fa180b did, and where between the two sizes does a server's share fall? The servers' sends and the store's disk work and restart have changed since, and the manual may publish only figures of the released code. One machine cannot answer this, for the reason at the top. The smallest test is the same cluster, grown from 6 to 12 and then 24 servers, and saturated at each size.
