@@ -38,6 +38,9 @@ At 1.3 times its mark the store refuses a transaction that is a *last resort*: o
 
 We had expected three more things, and needed none. The leader already knows each node's bytes. The flag is a spare bit that nodes of 0.5 pass over, so there is no new format. And the operator needs no session, since `signalbox tree rm` works on the store.
 
+At first only the leader's log said so, and [`status` said just that the store was full](../../experiments/racing-a-few-clients.md). It and the console now warn of it, and say what to do. They run the leader's own rule on the bytes and marks that the nodes report, so nothing new is sent.
+A flag in the leader's report would have needed a new format. A node that has yet to tell its mark is left out, where the leader guesses one. On FoundationDB, `status` shows nothing of the store.
+
 ## Deletes of watched nodes
 
 These [could add half to a store](../../experiments/testing-the-servers-of-0.6.md#deletes-of-watched-nodes-can-overfill-a-store) with paths of 8 kB. The subscribers keep the group's name, so the delete frees no copy of the path, and its event adds one.

@@ -4,6 +4,7 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Release;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.layout.Placement;
+import io.signalbox.store.order.Headroom;
 import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Report;
 import io.signalbox.store.protocol.Rounds;
@@ -164,6 +165,9 @@ final class StatusText {
     }
     if (view.isFull()) {
       lines.add("WARNING: it is full, and refuses whatever would make it grow.");
+    }
+    if (Headroom.isPastThirdMark(view)) {
+      lines.add("WARNING: it is " + Headroom.REFUSAL + ".");
     }
     if (view.leadersLog().isFull()) {
       lines.add("Its order log is full until most replicas of every partition write a checkpoint.");

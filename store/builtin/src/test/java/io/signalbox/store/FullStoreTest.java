@@ -80,6 +80,7 @@ class FullStoreTest {
       story.letPass(200);
     }
     int overfull = taken;
+    assertThat(story.status().render()).contains("it is full").doesNotContain("new sessions");
 
     while (story.commit(set(taken).asLastResort()) != Outcome.Aborted.FULL) {
       assertThat(++taken).isLessThan(overfull * 5 / 4);
@@ -87,7 +88,17 @@ class FullStoreTest {
     }
 
     assertThat(taken).isGreaterThan(overfull);
+    assertThat(story.status().render())
+        .contains("WARNING: it is so full that it refuses new sessions", "signalbox tree rm");
     assertThat(story.commit(set(0).asEssential())).isInstanceOf(Outcome.Committed.class);
+
+    for (int i = 0; i < taken / 5; i++) {
+      var clear = Transaction.blind(List.of(new Mutation.Clear(bigKey(i)))).asEssential();
+      assertThat(story.commit(clear)).isInstanceOf(Outcome.Committed.class);
+    }
+    story.letPass(8000);
+    assertThat(story.status().render()).contains("it is full").doesNotContain("new sessions");
+    assertThat(story.commit(set(0).asLastResort())).isInstanceOf(Outcome.Committed.class);
   }
 
   @Test

@@ -15,7 +15,12 @@ import org.slf4j.LoggerFactory;
  * sessions and their locks go on until a third mark, which leaves room to repair a node
  * (journal/bugs/capacity/bug-a-crowd-of-sessions-outgrows-a-full-store.md).
  */
-final class Headroom {
+public final class Headroom {
+  /** What an operator is told past the third mark. */
+  public static final String REFUSAL =
+      "so full that it refuses new sessions and ephemerals. Delete znodes with 'signalbox tree rm',"
+          + " which needs no session, or raise store.memory and restart the store nodes in turn";
+
   private static final Logger LOG = LoggerFactory.getLogger(Headroom.class);
 
   /** Each is a multiple of the first mark. A node that has lost its disk copies up to 1.36. */
@@ -47,7 +52,27 @@ final class Headroom {
     this.ownMarkBytes = ownMarkBytes;
   }
 
+  /**
+   * Whether a leader with this view refuses new sessions, by the nodes that have told their marks.
+   */
+  public static boolean isPastThirdMark(GossipView view) {
+    return new Headroom(Long.MAX_VALUE).fullestIn(view) > THIRD_MARK;
+  }
+
   Use useIn(GossipView view) {
+    double most = fullestIn(view);
+    if (most > THIRD_MARK && !hasWarned) {
+      LOG.warn("The store is {}", REFUSAL);
+    }
+    hasWarned = most > (hasWarned ? SECOND_MARK : THIRD_MARK);
+    if (most > THIRD_MARK) {
+      return Use.PAST_THIRD_MARK;
+    }
+    return most > SECOND_MARK ? Use.PAST_SECOND_MARK : Use.BELOW_SECOND_MARK;
+  }
+
+  /** As a multiple of its first mark, or zero if no node is full. */
+  private double fullestIn(GossipView view) {
     double most = 0;
     for (Map.Entry<Integer, Report> each : view.reports().entrySet()) {
       Report.Data data = each.getValue().data();
@@ -58,16 +83,7 @@ final class Headroom {
         fullAtBytes.remove(each.getKey());
       }
     }
-    if (most > THIRD_MARK && !hasWarned) {
-      LOG.warn(
-          "The store is so full that it refuses new sessions and ephemerals. Delete some nodes with"
-              + " 'signalbox tree rm', which needs no session, or give the store more memory");
-    }
-    hasWarned = most > (hasWarned ? SECOND_MARK : THIRD_MARK);
-    if (most > THIRD_MARK) {
-      return Use.PAST_THIRD_MARK;
-    }
-    return most > SECOND_MARK ? Use.PAST_SECOND_MARK : Use.BELOW_SECOND_MARK;
+    return most;
   }
 
   /** Until a node has told its capacity, the mark is a low guess. */
