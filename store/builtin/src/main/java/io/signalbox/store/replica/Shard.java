@@ -46,8 +46,16 @@ final class Shard {
   /** So are all calls while so many answers of all the shards wait for the links to take them. */
   private static final int MAX_UNSENT_BYTES = 16 << 20;
 
+  /**
+   * Past this, answers leave as a message of their own. Their buffer then need not grow, and the
+   * client need not copy rows out of it. See journal/decisions/requests/tls-and-large-values.md.
+   */
+  private static final int FULL_MESSAGE_BYTES = 96 << 10;
+
   private static final int MAX_SPARES = 8;
-  private static final int MAX_SPARE_BYTES = 256 << 10;
+
+  /** Takes in a message that ends with the largest page. */
+  private static final int MAX_SPARE_BYTES = 512 << 10;
 
   private final Loop loop;
   private final KeyHasher hasher;
@@ -280,7 +288,7 @@ final class Shard {
                     it, it.firstRound > applied.round() ? it.first : applied, blockBytes));
   }
 
-  /** Gives the answers that it has now. The others, and watches, go straight to the caller. */
+  /** Gives the last answers that it has now. All others, and watches, go straight to the caller. */
   ByteWriter serve(ClientHandle caller, List<Lookup> lookups) {
     return serve(new Waiting(caller, lookups, loop.nowNanos()));
   }
@@ -364,14 +372,19 @@ final class Shard {
 
   private ByteWriter serve(Waiting calls) {
     boolean mayWait = Math.abs(loop.nowNanos() - calls.sinceNanos) < MAX_WAIT.toNanos();
-    ByteWriter out = spares.poll() instanceof ByteWriter spare ? spare : new ByteWriter(1024);
-    out.clear();
+    ByteWriter out = emptyWriter();
     long room = Math.min(MAX_ANSWER_BYTES, MAX_UNSENT_BYTES - unsentBytes.get());
     List<Lookup> early = new ArrayList<>();
     Lookup[] lookups = calls.lookups.toArray(new Lookup[0]);
     for (int i = 0; i < lookups.length; i++) {
       if (i % Prefetch.WINDOW == 0) {
         prefetch.fetch(lookups, i, Math.min(lookups.length, i + Prefetch.WINDOW), partitions);
+      }
+      if (out.size() >= FULL_MESSAGE_BYTES) {
+        room -= out.size();
+        unsentBytes.addAndGet(out.size());
+        send(calls.caller, out);
+        out = emptyWriter();
       }
       Lookup lookup = lookups[i];
       if (lookup.kind == LookupFormat.CANCEL) {
@@ -392,6 +405,12 @@ final class Shard {
       setTimer();
     }
     unsentBytes.addAndGet(out.size());
+    return out;
+  }
+
+  private ByteWriter emptyWriter() {
+    ByteWriter out = spares.poll() instanceof ByteWriter spare ? spare : new ByteWriter(1024);
+    out.clear();
     return out;
   }
 

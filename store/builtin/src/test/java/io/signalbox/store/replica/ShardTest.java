@@ -45,11 +45,12 @@ class ShardTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<Key, byte[]> model = new TreeMap<>();
+  private final AtomicLong unsentBytes = new AtomicLong();
   private final Shard shard =
       new Shard(
           new Simulation(1).newProcess().newLoop(),
           new Slabs(new CountingMemory()),
-          new AtomicLong(),
+          unsentBytes,
           WholeKeys.HASHER,
           1,
           _ -> true);
@@ -126,6 +127,47 @@ class ShardTest {
     assertThat(get(key).array()[Long.BYTES]).isEqualTo(LookupFormat.VALUE);
   }
 
+  @Test
+  void largeAnswersLeaveInShortMessagesAndThoseOfOneFrameAreStillBounded() {
+    shard.create(0);
+    Key key = new Key(new byte[] {1});
+    apply(List.of(new Mutation.Set(key, new byte[40_000])));
+    List<Lookup> gets = new ArrayList<>();
+    for (int id = 0; id < 200; id++) {
+      gets.add(lookupOf(key));
+      gets.getLast().id = id;
+    }
+    List<ByteBuffer> messages = new ArrayList<>();
+    ClientHandle caller =
+        new ClientHandle() {
+          @Override
+          public void send(Message.ToClient message) {
+            messages.add(ByteWriter.copyOf(((Message.Answers) message).answers()));
+          }
+
+          @Override
+          public void settle(int cost) {}
+        };
+
+    shard.send(caller, shard.serve(caller, gets));
+
+    long id = 0;
+    int values = 0;
+    for (ByteBuffer message : messages) {
+      assertThat(message.remaining()).isLessThan(128 << 10);
+      while (message.hasRemaining()) {
+        assertThat(message.getLong()).isEqualTo(id++);
+        if (message.get() == LookupFormat.VALUE) {
+          assertThat(Codec.valueOrNull(message)).hasSize(40_000);
+          values++;
+        }
+      }
+    }
+    assertThat(id).isEqualTo(gets.size());
+    assertThat(values).isEqualTo(Math.ceilDiv(4 << 20, 40_000));
+    assertThat(unsentBytes).hasValue(0);
+  }
+
   private void loadCheckpointOf(long checkpointRound) {
     SimulatedDisk disk = new SimulatedDisk(random);
     var file = new PartitionFile(WholeKeys.newPartition(), new Position(1, checkpointRound), 100);
@@ -181,8 +223,12 @@ class ShardTest {
   }
 
   private ByteWriter get(Key key) {
+    return shard.serve(NOBODY, List.of(lookupOf(key)));
+  }
+
+  private Lookup lookupOf(Key key) {
     Lookup get = Lookup.of(new Query.Get(key), WholeKeys.HASHER);
     get.round = round;
-    return shard.serve(NOBODY, List.of(get));
+    return get;
   }
 }
