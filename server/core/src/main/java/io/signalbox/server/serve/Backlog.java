@@ -142,19 +142,19 @@ public final class Backlog {
     }
   }
 
-  /** Takes out the oldest frame. */
+  /** Takes out the oldest frame, which stays in its chunk's array and must not be kept. */
   ByteBuffer remove() {
     ByteBuffer first = chunks.getFirst();
-    byte[] bytes = new byte[first.position(first.position() + Long.BYTES).getInt()];
+    int length = first.position(first.position() + Long.BYTES).getInt();
+    ByteBuffer frame = first.slice(first.position(), length);
     frames--;
-    first.get(bytes);
+    first.position(first.position() + length);
     if (!first.hasRemaining()) {
       heldBytes -= chunks.remove().capacity();
     }
     if (isEmpty()) {
       beginBurst();
     }
-    ByteBuffer frame = ByteBuffer.wrap(bytes);
     watchLists -= Call.isWatchList(frame) ? 1 : 0;
     return frame;
   }
