@@ -28,11 +28,13 @@ final class BareTls extends ChannelDuplexHandler {
   private static final int LENGTH_AT = 3;
   private static final byte APPLICATION_DATA = 23;
 
-  /** Takes the longest run that a link sends, unless its frames are tiny. */
+  /** Takes what one read brings, and all but the longest runs that a link sends. */
   private static final int BUFFER_BYTES = 384 * 1024;
 
   /** Room for the records' own bytes, and for anything else that the engine has to say. */
   private static final int SPARE_BYTES = 64 * 1024;
+
+  private static final int MAX_PLAIN_BYTES = BUFFER_BYTES - SPARE_BYTES;
 
   private static final FastThreadLocal<ByteBuf> DECRYPTED = new Buffers();
   private static final FastThreadLocal<ByteBuf> ENCRYPTED = new Buffers();
@@ -84,13 +86,26 @@ final class BareTls extends ChannelDuplexHandler {
     return output.setIndex(0, to.position());
   }
 
-  /** Consumes some whole frames, and gives their records, until the loop's next call. */
+  /** Whether {@link #encrypt} would consume any. */
+  boolean takesMoreOf(ByteBuffer frames) {
+    return frames.hasRemaining() && nextBytes(frames) <= MAX_PLAIN_BYTES;
+  }
+
+  private int nextBytes(ByteBuffer frames) {
+    return splitsFrames
+        ? Integer.BYTES + frames.getInt(frames.position())
+        : Math.min(frames.remaining(), MAX_PLAIN_BYTES);
+  }
+
+  /**
+   * Consumes some frames, whole if it splits them, and gives their records, until the loop's next
+   * call.
+   */
   ByteBuffer encrypt(ByteBuffer frames) throws SSLException {
     ByteBuffer to = ENCRYPTED.get().internalNioBuffer(0, BUFFER_BYTES);
     int end = frames.limit();
     while (frames.hasRemaining()) {
-      int bytes =
-          splitsFrames ? Integer.BYTES + frames.getInt(frames.position()) : frames.remaining();
+      int bytes = nextBytes(frames);
       if (to.remaining() < bytes + SPARE_BYTES) {
         break;
       }

@@ -69,7 +69,7 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
 
   @Override
   public void send(ByteBuffer head, ByteBuffer body) {
-    if (beginInRun(head.remaining(), body.remaining())) {
+    if (beginInRun(head.remaining(), body.remaining(), false)) {
       loop.sendBuffer().append(head).append(body);
     } else {
       queue(head, body);
@@ -78,7 +78,7 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
 
   @Override
   public void sendLent(byte[] head, int headBytes, byte[] body) {
-    if (beginInRun(headBytes, body.length)) {
+    if (beginInRun(headBytes, body.length, true)) {
       loop.sendBuffer().append(head, headBytes).append(body, body.length);
     } else {
       queue(ByteBuffer.wrap(Arrays.copyOf(head, headBytes)), ByteBuffer.wrap(body));
@@ -86,12 +86,12 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
   }
 
   /** Tells whether the frame has been given room, which the caller must then fill. */
-  private boolean beginInRun(int headBytes, int bodyBytes) {
+  private boolean beginInRun(int headBytes, int bodyBytes, boolean isLent) {
     Invariant.check(loop.isCurrent(), "a link is used only by its loop");
     if (hasEndedOutput || !isConnected || queued != null) {
       return false;
     }
-    int start = loop.sendBuffer().begin(this, runStart, runBytes, headBytes, bodyBytes);
+    int start = loop.sendBuffer().begin(this, runStart, runBytes, headBytes, bodyBytes, isLent);
     if (start == SendBuffer.NO_ROOM) {
       return false;
     }
@@ -147,6 +147,11 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
   @Override
   public void limitKernelBuffer() {
     SocketOptions.limitUnsent(socket());
+  }
+
+  @Override
+  public void resetAtClose() {
+    SocketOptions.resetAtClose(socket());
   }
 
   @Override
@@ -240,12 +245,14 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
         sent = taken;
       } else if (bare != null && isFirst && tls != null && tls.mayEncrypt()) {
         ByteBuffer frames = run.slice(runStart, bytes);
-        ByteBuffer records = tls.encrypt(frames);
-        taken = frames.position();
-        if (records.position(bare.send(records, 0, records.limit())).hasRemaining()) {
-          sendRecords(tls, copyOf(records), taken);
-        } else {
-          sent = taken;
+        while (sent == taken && tls.takesMoreOf(frames)) {
+          ByteBuffer records = tls.encrypt(frames);
+          taken = frames.position();
+          if (records.position(bare.send(records, 0, records.limit())).hasRemaining()) {
+            sendRecords(tls, copyOf(records), taken - sent);
+          } else {
+            sent = taken;
+          }
         }
       }
       if (taken < bytes) {

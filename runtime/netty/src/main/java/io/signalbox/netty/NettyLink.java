@@ -156,6 +156,8 @@ final class NettyLink extends LinkOutput {
     if (!adopt(fresh)) {
       return;
     }
+    // It may only ever send. In a later task, since the handshake's last record may be unwritten.
+    Tls.afterHandshake(fresh, () -> loop.executeAtHome(this::goBare));
     if (local != null) {
       // Otherwise binding takes a port away from every other destination on the machine.
       fresh.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
@@ -247,11 +249,6 @@ final class NettyLink extends LinkOutput {
   @Override
   public boolean hasUnreadInput() {
     return Arrivals.hasUnread(socket(), readNanos);
-  }
-
-  @Override
-  public void resetAtClose() {
-    SocketOptions.resetAtClose(socket());
   }
 
   @Override

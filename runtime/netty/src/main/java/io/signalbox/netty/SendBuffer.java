@@ -43,11 +43,12 @@ final class SendBuffer {
    * Begins a frame in the link's run, which may be empty, and tells where the run now starts. Its
    * head and body must be appended next.
    */
-  int begin(LinkOutput link, int start, int runBytes, int headBytes, int bodyBytes) {
+  int begin(
+      LinkOutput link, int start, int runBytes, int headBytes, int bodyBytes, boolean isLent) {
     int frameBytes = headBytes + bodyBytes;
     int newStart = start + runBytes == end ? start : end;
     long newRunBytes = (long) runBytes + Integer.BYTES + frameBytes;
-    if (newRunBytes > (bodyBytes > 0 && end > 0 ? MAX_BYTES_WITH_BODIES : Link.MAX_UNSENT_BYTES)
+    if (newRunBytes > maxRunBytes(headBytes, bodyBytes, isLent)
         || (newStart != start && runBytes > MAX_MOVED_BYTES)
         || newStart + newRunBytes > CAPACITY_BYTES) {
       return NO_ROOM;
@@ -63,6 +64,14 @@ final class SendBuffer {
     bytes.putInt(newStart + runBytes, frameBytes);
     end = newStart + runBytes + Integer.BYTES;
     return newStart;
+  }
+
+  /** A long frame that is lent must be copied at once, and elsewhere would be copied twice. */
+  private int maxRunBytes(int headBytes, int bodyBytes, boolean isLent) {
+    if (bodyBytes > 0) {
+      return end > 0 ? MAX_BYTES_WITH_BODIES : Link.MAX_UNSENT_BYTES;
+    }
+    return isLent && headBytes > MAX_MOVED_BYTES ? CAPACITY_BYTES : Link.MAX_UNSENT_BYTES;
   }
 
   /** Nobody may move its position or its limit. */

@@ -119,6 +119,20 @@ public final class Tls {
         .addFirst(new BareTls(handler.engine(), splitsFrames), reporting(handler, peer));
   }
 
+  /** Runs the task if the socket has TLS, and its handshake succeeds. */
+  static void afterHandshake(Channel socket, Runnable task) {
+    if (socket.pipeline().get(SslHandler.class) instanceof SslHandler handler) {
+      handler
+          .handshakeFuture()
+          .addListener(
+              handshake -> {
+                if (handshake.isSuccess()) {
+                  task.run();
+                }
+              });
+    }
+  }
+
   static Optional<String> certifiedName(Channel socket) {
     SslHandler handler = socket.pipeline().get(SslHandler.class);
     try {

@@ -75,6 +75,10 @@ class BareTlsTest {
 
   @BeforeAll
   static void makeCertificate(@TempDir Path directory) throws Exception {
+    files = certificateIn(directory);
+  }
+
+  static TlsFiles certificateIn(Path directory) throws Exception {
     List<String> command =
         new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
     command.addAll(
@@ -85,7 +89,7 @@ class BareTlsTest {
     KeyStore keys =
         KeyStore.getInstance(directory.resolve("keys").toFile(), "secret".toCharArray());
     List<X509Certificate> own = List.of((X509Certificate) keys.getCertificate("mykey"));
-    files = new TlsFiles((PrivateKey) keys.getKey("mykey", "secret".toCharArray()), own, own);
+    return new TlsFiles((PrivateKey) keys.getKey("mykey", "secret".toCharArray()), own, own);
   }
 
   @AfterEach
@@ -123,6 +127,17 @@ class BareTlsTest {
   void aBurstOfTinyFramesIsSentWhole() throws Exception {
     for (byte[] frame : send(40_000, 4)) {
       receive(frame);
+    }
+  }
+
+  @Test
+  void longFramesMayBeLent() throws Exception {
+    for (int i = 0; i < 10; i++) {
+      List<byte[]> frames = Stream.generate(() -> noise(random.nextInt(600_000))).limit(3).toList();
+      loop.execute(() -> frames.forEach(it -> link.sendLent(it, it.length, new byte[0])));
+      for (byte[] frame : frames) {
+        receive(frame);
+      }
     }
   }
 
