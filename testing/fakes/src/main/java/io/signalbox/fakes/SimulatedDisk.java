@@ -72,6 +72,22 @@ public final class SimulatedDisk implements Disk {
     contents(name).bytes[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
   }
 
+  /**
+   * Has a file that was written over an old one show that one again, in some sectors or in all, as
+   * a disk does that has lost writes after it confirmed them. Tells whether anything has changed.
+   */
+  public boolean loseSyncedWrites(String name) {
+    Contents contents = contents(name);
+    byte[] written = contents.bytes.clone();
+    int oneIn = 1 << random.nextInt(4);
+    for (int start = 0; start < contents.size; start += SECTOR_BYTES) {
+      if (random.nextInt(oneIn) == 0) {
+        contents.revert(start, Math.min(contents.size, start + SECTOR_BYTES));
+      }
+    }
+    return !Arrays.equals(written, contents.bytes);
+  }
+
   /** A write past this total is cut short, and fails. */
   public void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -187,6 +203,10 @@ public final class SimulatedDisk implements Disk {
     private int size;
     private int syncedSize;
     private int rewoundSize;
+
+    /** What the file held when it was rewound. A write that is lost leaves that in its place. */
+    private byte[] before = new byte[0];
+
     private int junkBytes;
     private boolean named;
     private boolean beingWritten;
@@ -220,9 +240,16 @@ public final class SimulatedDisk implements Disk {
       junkBytes += uncovered;
       size += uncovered;
       rewoundSize = 0;
+      before = new byte[0];
       beingWritten = false;
       syncedSize = size;
       return lostBytes;
+    }
+
+    private void revert(int from, int to) {
+      if (from < Math.min(to, before.length)) {
+        System.arraycopy(before, from, bytes, from, Math.min(to, before.length) - from);
+      }
     }
 
     @Override
@@ -265,12 +292,14 @@ public final class SimulatedDisk implements Disk {
       size = (int) newSize;
       junkBytes = 0;
       rewoundSize = 0;
+      before = new byte[0];
       syncedSize = size;
     }
 
     @Override
     public void rewind() {
       rewoundSize = size;
+      before = Arrays.copyOf(bytes, size);
       junkBytes = 0;
       size = 0;
       syncedSize = 0;

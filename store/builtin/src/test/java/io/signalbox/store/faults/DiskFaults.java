@@ -120,6 +120,24 @@ final class DiskFaults {
     }
   }
 
+  /** A disk has lost writes that it confirmed, so files that were used again show what they held. */
+  static void loseWritesToReusedFiles(Trial trial) {
+    trial.expectCommitsFor(trial.between(1000, 4000), NetworkFaults.MAX_GAP);
+    int node = trial.victim();
+    trial.note("kill %s", host(node));
+    trial.cluster.process(node).kill();
+    SimulatedDisk disk = trial.cluster.disks[node];
+    String kind = trial.anyOf(List.of("partition-.*", "committed", "order.*", "sections.*", ".*"));
+    for (String name : filesOf(disk, kind)) {
+      if (trial.random.nextBoolean() && disk.loseSyncedWrites(name)) {
+        trial.note("%s of %s shows what it held before", name, host(node));
+      }
+    }
+    disk.losePower();
+    trial.start(node);
+    trial.expectCommitsFor(trial.between(500, 1500), ProcessFaults.MAX_GAP);
+  }
+
   /** Most of a log is older than the checkpoint. This is in the part that a restart replays. */
   static void flipBitAtLogEnd(Trial trial) {
     boolean isOrderLog = trial.random.nextBoolean();

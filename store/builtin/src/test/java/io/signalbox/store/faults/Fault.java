@@ -26,6 +26,7 @@ enum Fault {
   FLIPPED_BIT_AT_LOG_END(Family.DISK, DiskFaults::flipBitAtLogEnd),
   FLIPPED_BIT_IN_CHECKPOINT(
       Family.DISK, trial -> DiskFaults.flipBit(trial, "partition-\\d+|identity")),
+  STALE_SECTORS(Family.DISK, DiskFaults::loseWritesToReusedFiles),
   FULL_DISK(Family.DISK, DiskFaults::fillDisk),
   EMPTY_DISK(Family.DISK, trial -> DiskFaults.forget(trial, false)),
   ONLY_CHECKPOINT_LOST(Family.DISK, DiskFaults::loseOnlyCheckpoint),
