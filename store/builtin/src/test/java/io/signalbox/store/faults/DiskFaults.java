@@ -120,7 +120,9 @@ final class DiskFaults {
     }
   }
 
-  /** A disk has lost writes that it confirmed, so files that were used again show what they held. */
+  /**
+   * A disk has lost writes that it confirmed, so files that were used again show what they held.
+   */
   static void loseWritesToReusedFiles(Trial trial) {
     trial.expectCommitsFor(trial.between(1000, 4000), NetworkFaults.MAX_GAP);
     int node = trial.victim();
