@@ -1,15 +1,21 @@
 package io.signalbox.runtime;
 
-import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
+import static java.nio.ByteOrder.BIG_ENDIAN;
+
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 
 /**
  * Small arrays, which go with their node. A process that also has a real node should not use them.
  */
 public class HeapMemory extends Memory {
-  private final List<ByteBuffer> regions = new CopyOnWriteArrayList<>();
+  private static final VarHandle CHARS = byteArrayViewVarHandle(char[].class, BIG_ENDIAN);
+  private static final VarHandle INTS = byteArrayViewVarHandle(int[].class, BIG_ENDIAN);
+  private static final VarHandle LONGS = byteArrayViewVarHandle(long[].class, BIG_ENDIAN);
+
   private final long firstAddress;
+  private volatile byte[][] regions = {};
 
   public HeapMemory() {
     this(MIN_REGION_BYTES);
@@ -26,60 +32,62 @@ public class HeapMemory extends Memory {
   }
 
   @Override
-  public long newRegion() {
-    regions.add(ByteBuffer.allocate(MIN_REGION_BYTES));
-    return firstAddress + (regions.size() - 1L) * MIN_REGION_BYTES;
+  public synchronized long newRegion() {
+    byte[][] more = Arrays.copyOf(regions, regions.length + 1);
+    more[more.length - 1] = new byte[MIN_REGION_BYTES];
+    regions = more;
+    return firstAddress + (more.length - 1L) * MIN_REGION_BYTES;
   }
 
   @Override
   public char getChar(long address) {
-    return regionOf(address).getChar(offsetOf(address));
+    return (char) CHARS.get(regionOf(address), offsetOf(address));
   }
 
   @Override
   public void putChar(long address, char value) {
-    regionOf(address).putChar(offsetOf(address), value);
+    CHARS.set(regionOf(address), offsetOf(address), value);
   }
 
   @Override
   public int getInt(long address) {
-    return regionOf(address).getInt(offsetOf(address));
+    return (int) INTS.get(regionOf(address), offsetOf(address));
   }
 
   @Override
   public void putInt(long address, int value) {
-    regionOf(address).putInt(offsetOf(address), value);
+    INTS.set(regionOf(address), offsetOf(address), value);
   }
 
   @Override
   public long getLong(long address) {
-    return regionOf(address).getLong(offsetOf(address));
+    return (long) LONGS.get(regionOf(address), offsetOf(address));
   }
 
   @Override
   public void putLong(long address, long value) {
-    regionOf(address).putLong(offsetOf(address), value);
+    LONGS.set(regionOf(address), offsetOf(address), value);
   }
 
   @Override
   public void get(long address, byte[] target, int offset, int length) {
-    regionOf(address).get(offsetOf(address), target, offset, length);
+    System.arraycopy(regionOf(address), offsetOf(address), target, offset, length);
   }
 
   @Override
   public void put(long address, byte[] source, int offset, int length) {
-    regionOf(address).put(offsetOf(address), source, offset, length);
+    System.arraycopy(source, offset, regionOf(address), offsetOf(address), length);
   }
 
   @Override
   public void copy(long source, long target, int length) {
     if (length > 0) {
-      regionOf(target).put(offsetOf(target), regionOf(source), offsetOf(source), length);
+      System.arraycopy(regionOf(source), offsetOf(source), regionOf(target), offsetOf(target), length);
     }
   }
 
-  private ByteBuffer regionOf(long address) {
-    return regions.get((int) ((address - firstAddress) / MIN_REGION_BYTES));
+  private byte[] regionOf(long address) {
+    return regions[(int) ((address - firstAddress) / MIN_REGION_BYTES)];
   }
 
   private static int offsetOf(long address) {

@@ -176,7 +176,8 @@ public final class SimulatedNetwork {
   }
 
   boolean isCut(Address from, Address to) {
-    return !from.host().equals(to.host())
+    return !(isolated.isEmpty() && cuts.isEmpty())
+        && !from.host().equals(to.host())
         && (isolated.contains(from.host())
             || isolated.contains(to.host())
             || cuts.contains(new Route(from.host(), to.host())));

@@ -232,13 +232,7 @@ public final class Simulation {
     @Override
     public void execute(Runnable task) {
       queued++;
-      add(
-          this,
-          0,
-          () -> {
-            queued--;
-            task.run();
-          });
+      add(this, 0, task).isQueued = true;
     }
 
     /** Takes either way at random, so that logic can depend on neither. */
@@ -286,6 +280,9 @@ public final class Simulation {
     private long dueNanos;
     private Runnable action;
 
+    /** Whether its loop counts it as waiting, which it does not a timer. */
+    private boolean isQueued;
+
     Task(SimulatedLoop loop, long dueNanos, long sequence, Runnable action) {
       this.loop = loop;
       this.dueNanos = dueNanos;
@@ -306,6 +303,7 @@ public final class Simulation {
         dueNanos = loop.stalledUntilNanos;
         tasks.add(this);
       } else {
+        loop.queued -= isQueued ? 1 : 0;
         try {
           loop.run(action);
         } catch (RuntimeException thrown) {

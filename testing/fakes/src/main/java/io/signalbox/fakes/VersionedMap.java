@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,6 +30,9 @@ public final class VersionedMap {
   /** For each key, its values by versionstamp. A null value is a removal. */
   private final NavigableMap<Key, NavigableMap<Long, byte[]>> histories = new TreeMap<>();
 
+  /** The same, for those who know the key. */
+  private final Map<Key, NavigableMap<Long, byte[]>> byKey = new HashMap<>();
+
   private final Deque<Versionstamped<Key>> writtenKeys = new ArrayDeque<>();
   private final Deque<Versionstamped<Range>> clearedRanges = new ArrayDeque<>();
 
@@ -38,7 +42,7 @@ public final class VersionedMap {
 
   /** What the key held at the version, or null. */
   public byte[] get(Key key, long version) {
-    return valueAt(histories.get(key), version);
+    return valueAt(byKey.get(key), version);
   }
 
   /** The first rows of the range at the version, up to the limit. */
@@ -54,7 +58,13 @@ public final class VersionedMap {
   /** Whether anything that the transaction read has been written since its read version. */
   public boolean conflicts(Transaction transaction) {
     long version = transaction.readVersion();
-    for (Range range : reads(transaction)) {
+    for (Key key : transaction.readKeys()) {
+      if (byKey.get(key) instanceof NavigableMap<Long, byte[]> history
+          && history.lastKey() > version) {
+        return true;
+      }
+    }
+    for (Range range : transaction.readRanges()) {
       for (var history : histories.subMap(range.begin(), range.end()).values()) {
         if (history.lastKey() > version) {
           return true;
@@ -66,6 +76,10 @@ public final class VersionedMap {
 
   /** Whether a range was cleared since the read version that overlaps what was read. */
   public boolean overlapsClearedRange(Transaction transaction) {
+    if (clearedRanges.isEmpty()
+        || clearedRanges.getLast().versionstamp <= transaction.readVersion()) {
+      return false;
+    }
     NavigableMap<Key, Key> reach = reachOf(reads(transaction));
     for (Versionstamped<Range> cleared : clearedRanges.reversed()) {
       if (cleared.versionstamp <= transaction.readVersion()) {
@@ -85,9 +99,7 @@ public final class VersionedMap {
   public void apply(List<Mutation> mutations, long firstVersionstamp, Consumer<Key> written) {
     for (Mutation mutation : mutations) {
       for (Effect row : effectsOf(mutation, firstVersionstamp)) {
-        histories
-            .computeIfAbsent(row.key(), _ -> new TreeMap<>())
-            .put(firstVersionstamp, row.value());
+        byKey.computeIfAbsent(row.key(), this::newHistory).put(firstVersionstamp, row.value());
         writtenKeys.add(new Versionstamped<>(firstVersionstamp, row.key()));
         written.accept(row.key());
       }
@@ -104,13 +116,21 @@ public final class VersionedMap {
     }
     while (!writtenKeys.isEmpty() && writtenKeys.getFirst().versionstamp <= version) {
       Versionstamped<Key> write = writtenKeys.removeFirst();
-      histories.computeIfPresent(
-          write.what,
-          (_, history) -> {
-            history.headMap(write.versionstamp, history.get(write.versionstamp) == null).clear();
-            return history.isEmpty() ? null : history;
-          });
+      NavigableMap<Long, byte[]> history = byKey.get(write.what);
+      if (history != null) {
+        history.headMap(write.versionstamp, history.get(write.versionstamp) == null).clear();
+        if (history.isEmpty()) {
+          byKey.remove(write.what);
+          histories.remove(write.what);
+        }
+      }
     }
+  }
+
+  private NavigableMap<Long, byte[]> newHistory(Key key) {
+    NavigableMap<Long, byte[]> history = new TreeMap<>();
+    histories.put(key, history);
+    return history;
   }
 
   /** What a key becomes. The value is null if it is cleared. */

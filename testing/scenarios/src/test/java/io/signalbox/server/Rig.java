@@ -1,5 +1,6 @@
 package io.signalbox.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -367,15 +369,20 @@ final class Rig {
 
   /** Matches a transaction that changes the session's state or its receipt. */
   static Predicate<Transaction> writesFor(Client client) {
-    String group = "s%016x".formatted(client.session);
+    byte[] group = "s%016x".formatted(client.session).getBytes(UTF_8);
     return transaction ->
         transaction.mutations().stream()
-            .anyMatch(mutation -> mutation.leastKey().toString().startsWith(group));
+            .anyMatch(mutation -> begins(mutation.leastKey(), group));
+  }
+
+  private static boolean begins(Key key, byte[] prefix) {
+    return key.length() >= prefix.length
+        && Arrays.equals(key.bytes(), 0, prefix.length, prefix, 0, prefix.length);
   }
 
   static boolean isHeartbeat(Transaction transaction) {
     return transaction.mutations().stream()
-        .allMatch(mutation -> mutation.leastKey().toString().startsWith("x"));
+        .allMatch(mutation -> begins(mutation.leastKey(), new byte[] {'x'}));
   }
 
   static Predicate<Transaction> heartbeatOf(Client client) {

@@ -4,6 +4,7 @@ import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -18,7 +19,10 @@ final class History {
   private Call.Commit lastCount;
   private int transactionCount;
   private long highestVersion;
-  private long acknowledgedCount;
+
+  /** A simulation asks for it after every task, so it is read without the lock. */
+  private final AtomicLong acknowledgedCount = new AtomicLong();
+
   private int waitingCount;
   private boolean closed;
 
@@ -53,7 +57,7 @@ final class History {
       watch.firedAfterCancel = watch.cancelled;
       waitingCount -= watch.cancelled ? 0 : 1;
     } else {
-      acknowledgedCount += answer instanceof Outcome.Committed ? 1 : 0;
+      acknowledgedCount.addAndGet(answer instanceof Outcome.Committed ? 1 : 0);
       waitingCount--;
     }
     if (call instanceof Call.Commit commit
@@ -124,8 +128,8 @@ final class History {
     return highestVersion;
   }
 
-  synchronized long acknowledgedCount() {
-    return acknowledgedCount;
+  long acknowledgedCount() {
+    return acknowledgedCount.get();
   }
 
   synchronized long acknowledgedCountOfThoseSentAfter(long nanos) {

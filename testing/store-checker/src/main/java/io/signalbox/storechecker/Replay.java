@@ -15,15 +15,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.function.Consumer;
 
 /** Applies the committed transactions to a map in order, and holds reads and conflicts to it. */
 final class Replay {
   private final VersionedMap map;
   private final Findings findings;
-  private final Queue<Probe> probes = new PriorityQueue<>(Comparator.comparingLong(Probe::version));
+  private final List<Probe> probes = new ArrayList<>();
+  private int probed;
 
   /** A check that needs the map as it is at a version. */
   private record Probe(long version, Consumer<VersionedMap> check) {}
@@ -33,7 +32,7 @@ final class Replay {
     map = new VersionedMap(versionstamps);
   }
 
-  /** Has a check run when the replay has reached the version. */
+  /** Has a check run when the replay has reached the version. It must not have begun. */
   void at(long version, Consumer<VersionedMap> check) {
     probes.add(new Probe(version, check));
   }
@@ -44,6 +43,7 @@ final class Replay {
         at(found.version(), _ -> checkRead(read, found));
       }
     }
+    probes.sort(Comparator.comparingLong(Probe::version));
     List<Map.Entry<Long, Call.Commit>> order = new ArrayList<>(committed.entrySet());
     long[] oldestNeeded = oldestReadVersions(order);
     for (int i = 0; i < order.size(); i++) {
@@ -68,8 +68,8 @@ final class Replay {
   }
 
   private void probeThrough(long version) {
-    while (!probes.isEmpty() && probes.peek().version <= version) {
-      probes.remove().check.accept(map);
+    while (probed < probes.size() && probes.get(probed).version <= version) {
+      probes.get(probed++).check.accept(map);
     }
   }
 
