@@ -82,7 +82,8 @@ public class HeapMemory extends Memory {
   @Override
   public void copy(long source, long target, int length) {
     if (length > 0) {
-      System.arraycopy(regionOf(source), offsetOf(source), regionOf(target), offsetOf(target), length);
+      System.arraycopy(
+          regionOf(source), offsetOf(source), regionOf(target), offsetOf(target), length);
     }
   }
 

@@ -371,8 +371,7 @@ final class Rig {
   static Predicate<Transaction> writesFor(Client client) {
     byte[] group = "s%016x".formatted(client.session).getBytes(UTF_8);
     return transaction ->
-        transaction.mutations().stream()
-            .anyMatch(mutation -> begins(mutation.leastKey(), group));
+        transaction.mutations().stream().anyMatch(mutation -> begins(mutation.leastKey(), group));
   }
 
   private static boolean begins(Key key, byte[] prefix) {
