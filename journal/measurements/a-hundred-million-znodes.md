@@ -76,7 +76,25 @@ Our disk allowed a real node 14 million, with 10 million in one directory, on si
 | A backup, with no load | 65 s |
 | `getChildren` of the 10 million, with 119 MB | 2.4 s |
 
-[The guide](../../testing/bench/README.md) has the command for 100 million, which we have not run.
+## A real node with 100 million
+
+8f60db04 ran [the guide's command](../../testing/bench/README.md#at-rest) once, on 32 EPYC cores with 128 GB that ran nothing else. One store node had `store.memory=56g`, beside four servers. 10 million of the znodes were in one directory, and the values' mean was 100 bytes.
+The host stole 17 core-seconds in the 13 minutes, and 0.02 cores during the mix.
+
+| | |
+|---|---|
+| Creating them, with the 60,000 sessions and their watches | Under 150 s |
+| The main job's mix for 60 s at 30,000 writes a second | Write p50 7.4 ms and p99 11.6, read p99 8.1, event p99 20.9 |
+| Reading all back | About a minute, and no wrong answer |
+| The node's resident memory | 30.8 GB, which is **308 bytes for each znode,** with the heap and all else |
+| A restart after a kill | **56 s,** and then 30.6 GB |
+| A backup, with no load | **422 s,** for 100,140,058 znodes |
+| The disk, sampled every 25 s | At most 33 GB before the backup, and 53 with it |
+
+The goal of 260 bytes is for each further znode. This run cannot tell that apart, since the heap grows while the node is filled. If the heap had its whole 4 GB, the rest is about 268.
+
+The backup is seven times as slow as the restart, and we did not profile it. Near its end the disk stalled for up to 1.4 s at a time, and a server logged that it had lost the store. The backup's file shared that disk, which is the likely cause.
+The backup was not restored, and none was taken under load.
 
 ## Left open
 

@@ -35,6 +35,9 @@ eb7dcd04 ran once, after a ramp of 40 s, with 0.02 cores stolen and a slowdown o
 
 No second had a write p99 of 25 ms or less. 164 had at most 50, the median second had 62, and the worst 631. A write took the servers 97 µs, the store 33 and the generator 51, which is 27 cores. **The machine is full,** and the generator's lag alone is past the goal. About half of the servers' and the generator's time is the kernel's, with one TCP call for each frame.
 
+**8f60db04 then ran once for ten minutes at 100,000, and missed 25 ms there too.** The host stole 1.94 cores. The write p50 was 13.8 ms, the write p99 **4,555** and the read p99 3,572.
+281 of the 600 seconds were within 25 ms. In minutes 1 to 3 some writes failed or were never sent. The last four minutes had no second over 62 ms.
+
 ## Faults
 
 eb7dcd04 ran twice at 105,000 writes a second. That is 70% of 150,000, which we gave as the peak. The usual p99 was 108 ms in the first run, when the host stole 1.4 cores, and 42 in the second. *Back* means under twice that, so the first run's times are flattered. No session expired.
