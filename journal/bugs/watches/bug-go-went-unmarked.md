@@ -1,6 +1,6 @@
 # Go got a spent watch's event again if its first connection had had no reply
 
-2027-01-10 · current
+2027-01-10 · replaced in part by [A call of Node.js never ended](../clients/bug-a-call-of-node-never-ended.md)
 
 **How it showed.** [Two](../../experiments/breaking-the-one-sync.md) [seeds](../../experiments/testing-the-servers-of-0.6.md#a-spent-watch-of-go-fired-again) of the simulator repeated an event to Go. It needs no fault: a session that has only pinged when its server is drained is such a one.
 
@@ -19,7 +19,7 @@ Such a session is answered out of turn once for each zxid that it has seen. So i
 | Tell them by their pings. | Go's come on a ticker, but a stalled link bunches those of Node.js with its calls. |
 | End the session, which owns nothing yet. | Node.js does not open another by itself. |
 
-**What is left.** Go that has lost k calls sends the same bytes as Node.js that has lost k + 1, so a server must wrong one of them. Node.js then loses one call (`UnprovenListEndTest.norIfItsFirstCallWasLost`, which is expected to fail).
+**What is left.** Go that has lost k calls sends the same bytes as Node.js that has lost k + 1, so a server must wrong one of them. Node.js then loses one call (`UnprovenListEndTest.norIfItsFirstCallWasLost`, which was expected to fail).
 Go with this mark may still get a repeat if a second connection breaks in the middle of its list. Sessions that were imported have no mark, as before.
 
-**The tests.** `WatchListTest.soDoesGoWhoseFirstConnectionEndedBeforeAnyReply`, `UnprovenListEndTest.norIfItsFirstConnectionEndedBeforeItsFirstCall` and `thatWrongGuessIsNotMadeAgainWhenItHasHungUp`.
+**The tests.** `WatchListTest.soDoesGoWhoseFirstConnectionEndedBeforeAnyReply` and `UnprovenListEndTest.norIfItsFirstConnectionEndedBeforeItsFirstCall`.

@@ -74,6 +74,16 @@ abstract class MovingWatcher {
     assertThat(watcher.connect(1)).isTrue();
   }
 
+  /** Sends the piece behind a read, and expects a prompt hang-up with neither event nor reply. */
+  void assertAHangUpAt(Op piece) {
+    watcher.frames.clear();
+    watcher.send(Client.get("/b", false));
+    watcher.send(piece);
+    rig.runFor(Duration.ofMillis(500));
+    assertThat(watcher.isConnected()).isFalse();
+    assertThat(watcher.transcript()).isEmpty();
+  }
+
   private void openSessionLike(Library library) {
     watcher.cut();
     watcher.session = 0;

@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Whatever a server guesses of a list of watches that has yet to come, no reply passes an event.
@@ -264,26 +263,49 @@ class UnprovenListEndTest extends MovingWatcher {
     assertAFullListIsAnsweredInTurn();
   }
 
+  /** It sends what Go does. A hang-up fails its calls, where a reply out of turn would lose one. */
   @Test
-  @ExpectedToFail(value = "It sends what Go does", withExceptions = AssertionError.class)
   void norIfItsFirstCallWasLost() {
     beginOnASecondConnection(Library.NODE, 1);
     watcher.must(get("/b", true));
     comeBackWithASpentWatch();
-    assertAFullListIsAnsweredInTurn();
-  }
-
-  @Test
-  void thatWrongGuessIsNotMadeAgainWhenItHasHungUp() {
-    beginOnASecondConnection(Library.NODE, 1);
-    watcher.must(get("/b", true));
-    comeBackWithASpentWatch();
-    watcher.send(get("/a", false));
-    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
-    watcher.cut();
+    assertAHangUpAt(watcher.fullPiece(List.of("/b"), NONE));
 
     watcher.connect(0);
     assertAFullListIsAnsweredInTurn();
+  }
+
+  /** An event on a connection in between has changed its list, which is no sign of Go. */
+  @Test
+  void norIfItsListHasChangedSinceThatHangUp() {
+    beginOnASecondConnection(Library.NODE, 1);
+    watcher.must(get("/b", true), get("/", true));
+    comeBackWithASpentWatch();
+    assertAHangUpAt(watcher.fullPiece(List.of("/b", "/"), NONE));
+    watcher.connect(1);
+    watcher.cut();
+
+    watcher.connect(2);
+    assertAHangUpAt(watcher.fullPiece(List.of("/b"), NONE));
+    watcher.connect(0);
+    assertAFullListIsAnsweredInTurn();
+  }
+
+  /** It had queued the first for a connection that was never granted. */
+  @Test
+  void norIfItSendsTwoLists() {
+    beginOnASecondConnection(Library.NODE, 1);
+    watcher.must(get("/b", true));
+    comeBackWithASpentWatch();
+    watcher.frames.clear();
+
+    int read = watcher.send(get("/a", false));
+    watcher.send(watcher.fullPiece(List.of("/b"), NONE));
+    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
+
+    assertThat(watcher.transcript())
+        .containsExactly(
+            "DATA_CHANGED /a", "reply " + read, "reply " + (read + 1), "reply " + (read + 2));
   }
 
   private void assertAFullListIsAnsweredInTurn() {

@@ -513,17 +513,29 @@ class WatchListTest extends MovingWatcher {
   @ValueSource(ints = {0, 3})
   void soDoesGoWhoseFirstConnectionEndedBeforeAnyReply(int lostCalls) {
     beginOnASecondConnection(Library.GO, lostCalls);
-    watcher.outcomes(get("/a", true), exists("/x", true));
+    watcher.outcomes(get("/a", true), get("/b", true), exists("/x", true), exists("/y", true));
     writer.must(create("/x", PERSISTENT));
     loseTheConnection(true);
-
+    assertThat(watcher.events()).containsExactly("CREATED /x");
     watcher.connect(2);
+    assertAHangUpAt(watcher.fullPiece(List.of("/b"), NONE));
+
+    watcher.connect(0);
+    listBehindARead(List.of("/y"));
+    assertThat(watcher.events()).isEmpty();
+
+    writer.must(create("/y", PERSISTENT));
+    loseTheConnection(false);
+    watcher.connect(2);
+    listBehindARead(NONE);
+    assertThat(watcher.events()).as("it is known now").containsExactly("CREATED /y");
+  }
+
+  private void listBehindARead(List<String> missing) {
     int read = watcher.send(get("/b", false));
     watcher.must(watcher.fullPiece(List.of("/a"), NONE));
-    watcher.must(watcher.setWatches(NONE, NONE, NONE));
+    watcher.must(watcher.setWatches(List.of("/b"), missing, NONE));
     watcher.reply(read);
-
-    assertThat(watcher.events()).containsExactly("CREATED /x");
   }
 
   /** Until then it sends just what a client does whose next piece is held up. */

@@ -163,10 +163,18 @@ public final class ClientTraits {
   /**
    * Whether a client that may list late, and makes this call before it has had any reply, is likely
    * to bear one out of turn. It is Go, unless it is Node.js and has lost calls with an earlier
-   * connection (journal/bugs/watches/bug-go-went-unmarked.md).
+   * connection. Only {@linkplain #orderOf two of its lists} can tell.
    */
   public static boolean likelyMatchesByXid(Call first) {
     return first.xid() != 0 && !(first.request() instanceof Request.Auth);
+  }
+
+  /**
+   * A hash of the piece's paths in their order, which is the same on every server. Node.js always
+   * lists the same watches in the same order, and Go in a new one each time.
+   */
+  public static int orderOf(Request.SetWatches piece) {
+    return List.of(piece.data(), piece.exist(), piece.child()).hashCode();
   }
 
   /** Of the clients that list their watches late, only Go bears a reply out of turn. */

@@ -2,6 +2,7 @@ package io.signalbox.server.resume;
 
 import io.signalbox.protocol.Call;
 import io.signalbox.server.schema.events.LogPosition;
+import io.signalbox.server.schema.events.UnconfirmedEvents.UnansweredPiece;
 import io.signalbox.server.schema.keys.Watch;
 import io.signalbox.server.watch.LogReader;
 import java.time.Duration;
@@ -22,6 +23,8 @@ sealed interface Effect {
     /** The answer just given has followed a whole replay. */
     NOTE_REPLAYED,
     REFUSE_PIECE,
+    /** The client has shown that it bears a reply out of turn. */
+    NOTE_MATCHES_BY_XID,
     /** The client must try another connection. */
     DISMISS
   }
@@ -50,6 +53,9 @@ sealed interface Effect {
   record AnswerAhead(Call piece, long zxid) implements Effect {}
 
   record NoteCutList(long zxid) implements Effect {}
+
+  /** Notes the piece for the next connection, and then dismisses the client. */
+  record HangUpAt(UnansweredPiece piece) implements Effect {}
 
   record ReadNotesAfter(Duration pause) implements Effect {}
 

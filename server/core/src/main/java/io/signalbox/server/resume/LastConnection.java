@@ -4,6 +4,7 @@ import io.signalbox.protocol.Call;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.client.ClientTraits;
 import io.signalbox.server.schema.events.SpentWatches;
+import io.signalbox.server.schema.events.UnconfirmedEvents.UnansweredPiece;
 import io.signalbox.server.schema.keys.Watch;
 import io.signalbox.server.watch.SessionIdentity;
 import io.signalbox.server.watch.SpentWatchesKeeper.Notes;
@@ -41,6 +42,11 @@ final class LastConnection {
   private long cutListZxid;
 
   private int cutListsToNote;
+
+  /** Whether the client has listed the same watches in another order than last time. */
+  private boolean hasReordered;
+
+  private boolean isHangingUp;
 
   LastConnection(SessionIdentity identity, List<Effect> effects) {
     this.identity = identity;
@@ -141,15 +147,36 @@ final class LastConnection {
   }
 
   boolean mayAnswerAhead(ClientTraits traits) {
-    return traits.matchesRepliesByXid()
-        || (first != null && (first.matchesByXid() || isWorthATry(first)));
+    return traits.matchesRepliesByXid() || hasReordered || (first != null && first.matchesByXid());
   }
 
-  /** If the guess is wrong, the client hangs up, and comes back without having had a reply. */
-  private boolean isWorthATry(Notes left) {
-    return left.likelyMatchesByXid()
-        && !left.dropsSpareEvents()
-        && left.cutListZxid() < identity.lastZxidSeen();
+  /**
+   * Finds out whether a client whose first call may have been lost bears an answer to this piece
+   * out of turn. That takes two connections in a row: the first hangs up, and the second compares
+   * the two lists (journal/bugs/clients/bug-a-call-of-node-never-ended.md).
+   */
+  void tellApartBy(Request.SetWatches list) {
+    if (first == null || !first.likelyMatchesByXid() || first.dropsSpareEvents()) {
+      return;
+    }
+    int hash = ClientTraits.orderOf(list);
+    if (first.unansweredPiece().orElse(null) instanceof UnansweredPiece earlier
+        && earlier.epoch() == identity.previousEpoch()
+        && earlier.zxid() == list.relativeZxid()) {
+      hasReordered = earlier.hash() != hash;
+      if (hasReordered) {
+        effects.add(Effect.Action.NOTE_MATCHES_BY_XID);
+      }
+    } else {
+      isHangingUp = true;
+      long epoch = identity.fence().epoch();
+      effects.add(new Effect.HangUpAt(new UnansweredPiece(epoch, list.relativeZxid(), hash)));
+    }
+  }
+
+  /** No event may leave meanwhile, since it would change the client's next list. */
+  boolean isHangingUp() {
+    return isHangingUp;
   }
 
   /** Whether the client's library hides an event for a watch that it does not hold. */

@@ -189,6 +189,9 @@ final class ListEnd {
    * @param isHeldUp its reply would overtake an event that the client may yet ask for
    */
   boolean decide(@Nullable Call next, boolean isHeldUp, long nowNanos) {
+    if (last.isHangingUp()) {
+      return false;
+    }
     if (next != null
         && (next.request() instanceof Request.SetWatches
             || next.request() instanceof Request.Proof)) {
@@ -232,6 +235,13 @@ final class ListEnd {
     }
     if (seenAhead > 0 && rest == Rest.POSSIBLE) {
       return end();
+    }
+    // Two lists on one connection need not be of one moment, so neither can be compared.
+    if (mayAnswer() && !last.mayAnswerAhead(client.traits()) && !hasRepeats) {
+      last.tellApartBy((Request.SetWatches) awaitingAnswer.getLast().request());
+      if (last.isHangingUp()) {
+        return false;
+      }
     }
     return answerAhead()
         || !pieces.isEmpty()
@@ -334,8 +344,12 @@ final class ListEnd {
         || (mayListLate && !local.wasListed() && local.wasTouchedSince(lastZxidSeen));
   }
 
+  private boolean mayAnswer() {
+    return !awaitingAnswer.isEmpty() && !last.isNotingCutList();
+  }
+
   private boolean answerAhead() {
-    if (awaitingAnswer.isEmpty() || last.isNotingCutList()) {
+    if (!mayAnswer()) {
       return false;
     } else if (!last.mayAnswerAhead(client.traits())) {
       return last.hasRead() && presumeHeld();

@@ -89,6 +89,8 @@ public final class ResumingWatcher extends Watcher {
           nextReading = loop.schedule(pause, () -> apply(Signal.TIME_TO_READ_NOTES));
       case Effect.NoteCutList(long zxid) ->
           notes.noteCutList(zxid, () -> apply(Signal.CUT_LIST_NOTED));
+      case Effect.HangUpAt(var piece) -> notes.noteUnanswered(piece, this::giveUp);
+      case Action.NOTE_MATCHES_BY_XID -> notes.noteMatchesByXid();
       case Action.BEGIN_STEP -> beginStep(Step.RESTORING);
       case Action.FINISH_STEP -> finishStep();
       case Effect.EndStep(long version, var then) ->

@@ -4,6 +4,7 @@ import io.signalbox.protocol.Call;
 import io.signalbox.server.client.ClientTraits;
 import io.signalbox.server.schema.events.ChangeFeeds.Fence;
 import io.signalbox.server.schema.events.SpentWatches;
+import io.signalbox.server.schema.events.UnconfirmedEvents.UnansweredPiece;
 import io.signalbox.server.schema.keys.TransactionBuilder;
 import io.signalbox.server.schema.keys.Watch;
 import io.signalbox.server.txn.ReadRunner;
@@ -40,7 +41,8 @@ public final class SpentWatchesKeeper {
       boolean matchesByXid,
       boolean likelyMatchesByXid,
       boolean dropsSpareEvents,
-      long cutListZxid) {}
+      long cutListZxid,
+      Optional<UnansweredPiece> unansweredPiece) {}
 
   private final Watcher watcher;
   private final StoreContext context;
@@ -88,15 +90,31 @@ public final class SpentWatchesKeeper {
                     view.get(table.matchesByXid(session)),
                     view.get(table.likelyMatchesByXid(session)),
                     view.get(table.dropsSpareEvents(session)),
-                    view.get(table.cutList(session))),
+                    view.get(table.cutList(session)),
+ view.get(table.unansweredPiece(session))),
             done);
   }
 
   /** Commits that a list with this zxid has several pieces. */
   public void noteCutList(long zxid, Runnable done) {
+    commit(into -> context.tables().unconfirmed().noteCutList(connection.session(), zxid, into), done);
+  }
+
+  /** Commits what the next connection is to compare its own piece with. */
+  public void noteUnanswered(UnansweredPiece piece, Runnable done) {
+    var marks = context.tables().unconfirmed();
+    commit(into -> marks.noteUnansweredPiece(connection.session(), piece, into), done);
+  }
+
+  /** Spares later connections that comparison. */
+  public void noteMatchesByXid() {
+    var marks = context.tables().unconfirmed();
+    commit(into -> marks.noteMatchesByXid(connection.session(), into), () -> {});
+  }
+
+  private void commit(Consumer<TransactionBuilder> note, Runnable done) {
     SessionUpdate update = watcher.newUpdate();
-    update.add(
-        0, into -> context.tables().unconfirmed().noteCutList(connection.session(), zxid, into));
+    update.add(0, note);
     update.commitForACall(client.cursor(), _ -> done.run());
   }
 

@@ -339,6 +339,10 @@ class StoredBytesTest {
     show(
         "The mark of what is likely Go",
         into -> tables.unconfirmed().noteLikelyMatchesByXid(SESSION, into));
+    var piece = new UnconfirmedEvents.UnansweredPiece(5, OLD_ZXID, 7);
+    show(
+        "The piece at which a connection hung up",
+        into -> tables.unconfirmed().noteUnansweredPiece(SESSION, piece, into));
     var earlier = new SpentWatches.Earlier(3, 4, List.of(new SpentWatches.Gone(6, 7)));
     byte[] filter = SpentWatches.filterOf(List.of(Watch.data("/a")), 0);
     SpentWatches tally = new SpentWatches(5, true, OLD_ZXID, filter, earlier);

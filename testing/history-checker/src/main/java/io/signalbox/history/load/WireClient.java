@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -61,13 +62,15 @@ public final class WireClient implements Client {
   private final Owner owner;
 
   /** Each watch, and whether its node was there when it was set. */
-  private final Map<Watch, Boolean> watches = new LinkedHashMap<>();
+  private final SequencedMap<Watch, Boolean> watches = new LinkedHashMap<>();
 
   private final Set<PersistentWatch> persistent = new LinkedHashSet<>();
   private Duration timeout;
   private long sessionId;
   private byte[] password = new byte[16];
   private long lastZxid;
+  private long lastListZxid;
+  private boolean listsBackwards;
   private int serverIndex;
   private int nextXid;
   private Attempt attempt;
@@ -160,7 +163,11 @@ public final class WireClient implements Client {
 
   private Deque<Request> watchListPieces() {
     Pieces pieces = new Pieces();
-    watches.forEach(
+    // Go's order is new each time. That matters only between two lists with the same zxid.
+    listsBackwards = kind == ClientKind.GO && lastZxid == lastListZxid && !listsBackwards;
+    lastListZxid = lastZxid;
+    Map<Watch, Boolean> ordered = listsBackwards ? watches.reversed() : watches;
+    ordered.forEach(
         (watch, exists) -> {
           Request.WatchList list = pieces.withRoomFor(watch.path());
           (watch.onChildren() ? list.children() : exists ? list.data() : list.exist())

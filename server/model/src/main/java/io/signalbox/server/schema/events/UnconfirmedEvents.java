@@ -41,12 +41,13 @@ public final class UnconfirmedEvents {
   private static final byte LOST = 'c';
   private static final byte SHED = 'd';
 
-  /** These four begin with a zero, since older servers take an unknown mark for a loss. */
+  /** These five begin with a zero, since older servers take an unknown mark for a loss. */
   private static final byte BY_XID = 'g';
 
   private static final byte CUT_LIST = 'h';
   private static final byte DROPS_SPARE_EVENTS = 'i';
   private static final byte LIKELY_BY_XID = 'j';
+  private static final byte UNANSWERED_PIECE = 'k';
 
   /** A tally has room for two counts that servers of 0.3 go by. This tells them of none. */
   private static final long NO_COUNTS = 0xffffffff_00000000L;
@@ -169,6 +170,29 @@ public final class UnconfirmedEvents {
 
   public RangeRead<Boolean> likelyMatchesByXid(long session) {
     return hasMark(session, LIKELY_BY_XID);
+  }
+
+  /** A piece of a list of watches, with its zxid, at which the connection of that epoch hung up. */
+  public record UnansweredPiece(long epoch, long zxid, int hash) {}
+
+  public void noteUnansweredPiece(long session, UnansweredPiece piece, TransactionBuilder into) {
+    ByteBuffer value = ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES);
+    value.putLong(piece.epoch).putLong(piece.zxid).putInt(piece.hash);
+    Key key = Keyspace.log(session).append(MARK, UNANSWERED_PIECE);
+    into.add(versionstamps.set(key, 0, value.array()));
+  }
+
+  public RangeRead<Optional<UnansweredPiece>> unansweredPiece(long session) {
+    return new RangeRead<>(
+        Range.startingWith(Keyspace.log(session).append(MARK, UNANSWERED_PIECE)),
+        1,
+        rows -> rows.stream().findFirst().map(this::decodePiece));
+  }
+
+  private UnansweredPiece decodePiece(Row row) {
+    ByteBuffer value = ByteBuffer.wrap(row.value());
+    var _ = versionstamps.get(value);
+    return new UnansweredPiece(value.getLong(), value.getLong(), value.getInt());
   }
 
   /** The session's client hides an event for a watch that it does not hold. */
