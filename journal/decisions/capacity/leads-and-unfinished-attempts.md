@@ -11,4 +11,4 @@
 
 So [the exact count](../../bugs/capacity/bug-concurrent-writers-passed-a-hard-quota.md) costs about half the rate of such sets.
 
-**A server that follows nodes outside its zone.** `Subscriber` keeps any two nodes that do well. In [the patch](returning-to-the-own-zone.patch) it gives up the newer for a sound one, so as to have just one in its zone. All of `ZoneTest` then passes, with the case that is expected to fail. No other test and no real process has run it, so it is left out.
+**A server that follows nodes outside its zone.** `Subscriber` keeps any two nodes that do well. In [the patch](returning-to-the-own-zone.patch) it gives up the newer for a sound one, so as to have just one in its zone. All of `ZoneTest` then passes, with the case that is expected to fail. It is left out, since it [keeps returning to a bad link](../../bugs/what-stays-open-in-0.6.md#going-back-to-the-own-zone).

@@ -91,13 +91,14 @@ public final class SpentWatchesKeeper {
                     view.get(table.likelyMatchesByXid(session)),
                     view.get(table.dropsSpareEvents(session)),
                     view.get(table.cutList(session)),
- view.get(table.unansweredPiece(session))),
+                    view.get(table.unansweredPiece(session))),
             done);
   }
 
   /** Commits that a list with this zxid has several pieces. */
   public void noteCutList(long zxid, Runnable done) {
-    commit(into -> context.tables().unconfirmed().noteCutList(connection.session(), zxid, into), done);
+    commit(
+        into -> context.tables().unconfirmed().noteCutList(connection.session(), zxid, into), done);
   }
 
   /** Commits what the next connection is to compare its own piece with. */
