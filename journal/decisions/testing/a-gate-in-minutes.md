@@ -86,3 +86,7 @@ Profiles of the three large modules were flat, but the second compiler took 20 t
 
 A whole module compiles only once, so it should gain less. Printing keys with a format string took 8% of the servers' tests, which search the store by text.
 `ScratchClusterTest` has real sockets and a timeout, and took 100 to 250 s at the lowest priority. It now runs with the real processes, and so not in `--quick`.
+
+## When it had grown to 23 minutes
+
+See [A share of the cores for each test](a-share-of-the-cores-for-each-test.md).

@@ -273,10 +273,8 @@ class BackupAndRestoreTest {
   private static String backUp(LocalCluster cluster, Path file) throws Exception {
     Process backup = Launcher.start("backup", "--dir", cluster.directory(), file);
     try {
-      Trees.awaitLine(backup, "Copying");
-      signal("-STOP", backup);
-      Thread.sleep(FREEZE);
-      signal("-CONT", backup);
+      signalAfter(() -> Trees.awaitLine(backup, "Copying"), "-STOP", backup);
+      signalAfter(() -> Thread.sleep(FREEZE), "-CONT", backup);
       String output = backup.inputReader().readAllAsString();
       assertThat(backup.waitFor()).as(output).isZero();
       return output;
@@ -285,13 +283,23 @@ class BackupAndRestoreTest {
     }
   }
 
-  private static void signal(String signal, Process process) throws Exception {
-    assertThat(
-            new ProcessBuilder("bash", "-c", "kill " + signal + " " + process.pid())
-                .start()
-                .waitFor())
-        .as(() -> process.isAlive() ? signal : "it had ended: " + Launcher.finish(process))
-        .isZero();
+  /** The sender is started first, since the copy takes only a second and a start may too. */
+  private static void signalAfter(Wait wait, String signal, Process process) throws Exception {
+    Process sender =
+        new ProcessBuilder("bash", "-c", "read -r; kill " + signal + " " + process.pid()).start();
+    try {
+      wait.run();
+      sender.getOutputStream().close();
+      assertThat(sender.waitFor())
+          .as(() -> process.isAlive() ? signal : "it had ended: " + Launcher.finish(process))
+          .isZero();
+    } finally {
+      sender.destroyForcibly();
+    }
+  }
+
+  private interface Wait {
+    void run() throws Exception;
   }
 
   /** Gives the zxid of every transfer that was made. */
