@@ -324,7 +324,7 @@ class PagesTest {
     long takenBytes;
 
     @Override
-    public long newRegion() {
+    public synchronized long newRegion() {
       takenBytes += MIN_REGION_BYTES;
       byte[] junk = new byte[MIN_REGION_BYTES];
       new SplittableRandom(takenBytes).nextBytes(junk);
