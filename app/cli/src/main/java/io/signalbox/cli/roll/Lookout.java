@@ -93,20 +93,20 @@ final class Lookout {
     try {
       return knownServers()
           .objectionToStopping(node.address())
-          .or(() -> objectionOfStoreNodeOn(node.host()));
+          .or(() -> objectionOfStoreNodeBeside(node));
     } catch (InspectionFailure failure) {
       return Optional.of(requireNonNull(failure.getMessage()));
     }
   }
 
   /** A server may share its process with a store node, and from here only the host shows that. */
-  private Optional<String> objectionOfStoreNodeOn(String host) {
+  private Optional<String> objectionOfStoreNodeBeside(Node server) {
     StoreStatus store = store().filter(it -> it.view().isPresent()).orElse(null);
     if (store == null || hasOneCopy(store)) {
       return Optional.empty();
     }
     return store.view().orElseThrow().layout().members().stream()
-        .filter(it -> !it.leaving() && it.address().host().equals(host))
+        .filter(it -> !it.leaving() && server.isOnMachineOf(it.address()))
         .flatMap(it -> store.objectionToStopping(it.address()).stream())
         .findFirst()
         .map("a store node on its machine may not, since "::concat);

@@ -182,7 +182,8 @@ public final class Roll {
       return false;
     }
     awaitReturn(server);
-    if (!server.host().equals(storeNode.host()) || !lookout.hasEnded(before.member())) {
+    if (!server.isOnMachineOf(Address.parse(storeNode.address()))
+        || !lookout.hasEnded(before.member())) {
       return false;
     }
     System.out.printf("      That has also restarted %s.%n", server);

@@ -144,6 +144,18 @@ class RollTest {
     }
   }
 
+  @Test
+  void aServerMayGoByAnotherNameThanTheStoreNodeInItsProcess() throws Exception {
+    String name = "--set=server.advertised-host=localhost";
+    try (LocalCluster cluster = LocalCluster.up(directory, 3, 0, "--combined", name)) {
+      cluster.stop("store-3");
+
+      String server = cluster.connectString().split(",", -1)[0].replace("127.0.0.1", "localhost");
+      assertThat(mayStop(server).output())
+          .contains("No, the server", "a store node on its machine may not");
+    }
+  }
+
   private Launcher.Result mayStop(String node) {
     return Launcher.run("may-stop", "--dir", directory, node);
   }
