@@ -4,6 +4,7 @@ import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.store.protocol.Message;
+import io.signalbox.store.protocol.OrderMessage;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -18,6 +19,7 @@ final class Bottleneck {
   private long bytesPerSecond;
   private long freeNanos;
   private long carriedBytes;
+  private boolean hasOrderLog;
 
   Bottleneck(Simulation simulation) {
     this.simulation = simulation;
@@ -28,6 +30,11 @@ final class Bottleneck {
     bytesPerSecond = newBytesPerSecond;
   }
 
+  /** The order log waits in the queue too, which matters if its entries carry sections. */
+  void includeOrderLog() {
+    hasOrderLog = true;
+  }
+
   /** Of all that has been sent, whether or not it has come through. */
   long carriedBytes() {
     return carriedBytes;
@@ -35,8 +42,7 @@ final class Bottleneck {
 
   Consumer<ByteBuffer> before(Loop loop, Link link, Consumer<ByteBuffer> sender) {
     return frame -> {
-      if (!link.peer().host().equals(host)
-          || !(Message.CODEC.decode(frame) instanceof Message.ToData)) {
+      if (!link.peer().host().equals(host) || !isQueued(Message.CODEC.decode(frame))) {
         sender.accept(frame);
         return;
       }
@@ -46,5 +52,12 @@ final class Bottleneck {
           Math.max(freeNanos, nowNanos) + frame.remaining() * 1_000_000_000L / bytesPerSecond;
       loop.schedule(Duration.ofNanos(freeNanos - nowNanos), () -> sender.accept(frame));
     };
+  }
+
+  private boolean isQueued(Message message) {
+    return message instanceof Message.ToData
+        || (hasOrderLog
+            && message instanceof Message.Stamped stamped
+            && stamped.message() instanceof OrderMessage.Replicating);
   }
 }

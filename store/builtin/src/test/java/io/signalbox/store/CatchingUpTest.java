@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that is behind gets what it lacks, and no more, however badly it hears its peers. */
 class CatchingUpTest {
@@ -177,6 +178,33 @@ class CatchingUpTest {
     assertThat(story.status().describe(empty)).isEqualTo("serving");
 
     assertThat(story.cluster.bottleneck().carriedBytes()).isLessThan(2L * dataBytes);
+  }
+
+  /** The order log carries the small writes, and not the large ones between them. */
+  @Test
+  @ExpectedToFail(
+      value = "It is sent the whole order log, and then copies the same data",
+      withExceptions = AssertionError.class)
+  void anEmptyNodeIsSentAQuietStoresDataOnlyOnce() {
+    int dataBytes = 0;
+    int bytesPerSecond = 500_000;
+    Story story = new Story(3, StoreTuning.forMemory(8L << 30));
+    for (int i = 0; i < 1500; i++) {
+      boolean isBurst = i >= 100 && i < 300;
+      byte[] value = new byte[isBurst ? 60_000 : 20_000];
+      story.commit(Transaction.blind(List.of(new Mutation.Set(Story.key(i), value))));
+      story.letPass(isBurst ? 0 : 30);
+      dataBytes += value.length;
+    }
+    int empty = (story.leader() + 1) % 3;
+    story.cluster.losePower(empty);
+    story.cluster.wipe(empty);
+    story.cluster.bottleneck().narrow(empty, bytesPerSecond);
+    story.cluster.bottleneck().includeOrderLog();
+    story.cluster.start(empty);
+    story.letPass((int) (3000L * dataBytes / bytesPerSecond));
+
+    assertThat(story.cluster.bottleneck().carriedBytes()).isLessThan(dataBytes * 5L / 4);
   }
 
   /** Its peers still have all the sections, and would send four megabytes at a time. */
