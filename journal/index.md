@@ -8,17 +8,17 @@ If you are new here, begin with [the twenty to read first](read-first.md).
 | Area | What it covers | Decisions | Bugs |
 |---|---|---|---|
 | architecture | The goals, the store contract, the keys and the modules | [12](#decisions-architecture) |  |
-| store | Raft, replication, disks and FoundationDB | [29](#decisions-store) | [54](#bugs-store) |
-| requests | The read and write paths, contention and their speed | [30](#decisions-requests) | [13](#bugs-requests) |
+| store | Raft, replication, disks and FoundationDB | [30](#decisions-store) | [54](#bugs-store) |
+| requests | The read and write paths, contention and their speed | [31](#decisions-requests) | [13](#bugs-requests) |
 | sessions | Handshakes, heartbeats, expiry, ephemerals and locks | [28](#decisions-sessions) | [57](#bugs-sessions) |
 | watches | Subscriptions, events and catching up after a reconnect | [25](#decisions-watches) | [49](#bugs-watches) |
-| clients | The wire protocol and the client libraries | [7](#decisions-clients) | [21](#bugs-clients) |
+| clients | The wire protocol and the client libraries | [7](#decisions-clients) | [22](#bugs-clients) |
 | capacity | Overload, memory, quotas and a full store | [15](#decisions-capacity) | [26](#bugs-capacity) |
 | security | ACLs, authentication, TLS and the audit log | [8](#decisions-security) | [11](#bugs-security) |
 | recovery | Backup, restore, the archive and the standby | [17](#decisions-recovery) | [51](#bugs-recovery) |
 | migration | Import, export and planned moves | [7](#decisions-migration) | [26](#bugs-migration) |
 | operations | Installing, upgrading, monitoring and the commands | [26](#decisions-operations) | [13](#bugs-operations) |
-| testing | The simulator, the checkers and the benchmark | [26](#decisions-testing) | [8](#bugs-testing) |
+| testing | The simulator, the checkers and the benchmark | [27](#decisions-testing) | [8](#bugs-testing) |
 
 The [measurements](#measurements) and the [experiments](#experiments) are not divided by area.
 
@@ -63,6 +63,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [Five voters with three copies](decisions/store/five-voters-with-three-copies.md)
 - 2027-01-10 [One slow survivor stops nothing](decisions/store/one-slow-survivor.md)
 - 2027-01-10 [One sync for a commit, at every rate](decisions/store/one-sync-at-every-rate.md)
+- 2027-01-10 [Reading the log once, and more threads for a replay](decisions/store/reading-the-log-once.md)
 - 2027-01-10 [The best-placed leader](decisions/store/the-best-placed-leader.md)
 - 2027-01-10 [The leader's own costs at a million writes a second](decisions/store/the-leaders-own-costs.md)
 - 2027-01-10 [The leader's threads](decisions/store/the-leaders-threads.md)
@@ -101,6 +102,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [Counting descendants](decisions/requests/counting-descendants.md)
 - 2027-01-10 [Encoding in place, and what a transaction as bytes could save](decisions/requests/encoding-in-place.md)
 - 2027-01-10 [The ledger of a write, and what could be struck from it](decisions/requests/the-ledger-of-a-write.md)
+- 2027-01-10 [What TLS and large values still cost](decisions/requests/tls-and-large-values.md)
 
 ## Decisions: sessions
 
@@ -286,12 +288,14 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [A generator that misses the cache less](decisions/testing/a-generator-that-misses-less.md)
 - 2027-01-10 [A generator with fewer copies](decisions/testing/a-generator-with-fewer-copies.md)
 - 2027-01-10 [A quiet host, and a floor](decisions/testing/a-quiet-host-and-a-floor.md)
+- 2027-01-10 [A share of the cores for each test](decisions/testing/a-share-of-the-cores-for-each-test.md)
 - 2027-01-10 [Every operation beside ZooKeeper](decisions/testing/the-survey.md)
 
 ## Bugs
 
 - 2027-01-04 [The bugs, and what found each](bugs/bugs.md) · current, and added to as bugs are found
 - 2027-01-09 [The bugs of 0.4, and where each stands](bugs/the-bugs-of-0.4.md) · current, and added to as bugs are found
+- 2027-01-10 [Bugs that stay open in 0.6, and why](bugs/what-stays-open-in-0.6.md)
 
 ## Bugs: store
 
@@ -475,7 +479,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [Whole lists of watches were doubted](bugs/watches/bug-whole-lists-were-doubted.md)
 - 2027-01-10 [A replay held back the shared feed](bugs/watches/bug-a-replay-held-back-the-shared-feed.md)
 - 2027-01-10 [A watch that was set again made a piece of a list look like its last](bugs/watches/bug-a-watch-set-again-ended-a-list.md)
-- 2027-01-10 [Go got a spent watch's event again if its first connection had had no reply](bugs/watches/bug-go-went-unmarked.md)
+- 2027-01-10 [Go got a spent watch's event again if its first connection had had no reply](bugs/watches/bug-go-went-unmarked.md) · replaced in part by [A call of Node.js never ended](bugs/clients/bug-a-call-of-node-never-ended.md)
 - 2027-01-10 [Slow disks sent healthy listeners on](bugs/watches/bug-slow-disks-send-listeners-on.md) · replaced in part by [A replay held back the shared feed](bugs/watches/bug-a-replay-held-back-the-shared-feed.md)
 
 ## Bugs: clients
@@ -499,6 +503,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [A drain stopped kazoo in its login](bugs/clients/bug-a-drain-stopped-kazoo-in-its-login.md)
 - 2027-01-09 [Node.js waited a timeout for its first reply](bugs/clients/bug-node-waited-for-its-first-reply.md)
 - 2027-01-09 [Node.js was answered out of turn](bugs/clients/bug-node-was-answered-out-of-turn.md)
+- 2027-01-10 [A call of Node.js never ended](bugs/clients/bug-a-call-of-node-never-ended.md)
 - 2027-01-10 [A refused multi ended ClickHouse's session](bugs/clients/bug-a-refused-multi-ended-clickhouses-session.md)
 - 2027-01-10 [C 3.4 was never answered once it had pinged](bugs/clients/bug-c-was-never-answered-once-it-had-pinged.md)
 
