@@ -23,9 +23,11 @@ spec:
           command:
             - bash
             - -c
-            # The link leads the hook's words into this container's log.
+            # The link leads the hook's words into this container's log. The hook reads the copy,
+            # since an upgrade rewrites the file under a running pod, perhaps with a setting that it refuses.
             - |
               ln -sfn "/proc/$BASHPID/fd/1" /tmp/log
+              cat /etc/signalbox/config/signalbox.properties >/tmp/signalbox.properties
               exec signalbox store --config=/etc/signalbox/config/signalbox.properties \
                 --address="$POD_HOST:2281" --rejoin-if-removed{{ if .Values.zones.label }} --set="store.zone=$(</tmp/zone)"{{ end }}
           ports:
@@ -46,7 +48,7 @@ spec:
                   - -c
                   - |
                     SIGNALBOX_JAVA_OPTS=-Xmx128m signalbox pod stop --namespace="$POD_NAMESPACE" --name="$POD_NAME" \
-                      --config=/etc/signalbox/config/signalbox.properties --set="store.address=$POD_HOST:2281" 2>&1 | tee -a /tmp/log
+                      --config=/tmp/signalbox.properties --set="store.address=$POD_HOST:2281" 2>&1 | tee -a /tmp/log
           volumeMounts:
             {{- include "signalbox.mounts" . | nindent 12 }}
             - {name: data, mountPath: /var/lib/signalbox}

@@ -73,6 +73,7 @@ final class KubernetesStory {
     load = new Load(site, servers);
     step("evictions", this::evictOneAfterAnother);
     step("a lost machine, and a rolling update meanwhile", this::updateBesideALostMachine);
+    step("a mistyped setting, a deletion and a rollback", this::mistypeASetting);
     step("all three deleted at once", this::deleteAllAtOnce);
     step("three to four", () -> resize(4));
     step("four to three, and an eviction", this::shrinkAndEvict);
@@ -228,6 +229,21 @@ final class KubernetesStory {
     awaitWhole(3);
     assertThat(kubelet.worker(STORE + 1).exec("signalbox", "config", CONFIG))
         .containsPattern("session.max-timeout ?= ?60s");
+  }
+
+  /** The last pod cannot start, and the others' files change too. Their hooks must still hold. */
+  private void mistypeASetting() throws Exception {
+    PodWorker second = kubelet.worker(STORE + 1);
+    helm("upgrade", "--reuse-values", "--set=settings.session\\.max-timeot=60s");
+    Eventually.holds(() -> assertThat(site.logOf(STORE + 2)).content().contains("unknown setting"));
+    second.sandbox.refreshConfigMaps();
+
+    plane.kubectl("-n", "zk", "delete", "pod", "--wait=false", second.name());
+    assertHeld(second, "cannot count on node 3");
+
+    plane.helm("rollback", "-n", "zk", "signalbox");
+    Eventually.holds(() -> assertThat(second.isRunning()).isFalse());
+    awaitWhole(3);
   }
 
   private void deleteAllAtOnce() throws Exception {

@@ -95,6 +95,15 @@ final class Sandbox {
     return command(container, words);
   }
 
+  /** As the kubelet does within a minute or two of a change, under the running containers. */
+  void refreshConfigMaps() throws IOException {
+    for (Tree volume : pod.list("spec.volumes")) {
+      if (volume.has("configMap")) {
+        fill(volume);
+      }
+    }
+  }
+
   /** Nothing more gets in or out, not even the end of a connection. */
   void unplug() {
     Tools.run("ip", "link", "set", "dev", network, "down");
