@@ -24,7 +24,7 @@ public final class ThreadPlacer {
   private final Function<String, Optional<Duration>> slices;
   private final BitSet all;
   private final BitSet own;
-  private final Confinement confinement = new Confinement();
+  private final Confinement confinement;
 
   /** The times of the loops at the last look, by their threads' ids. */
   private final Map<Long, Kernel.Times> loops = new HashMap<>();
@@ -41,6 +41,7 @@ public final class ThreadPlacer {
     this.slices = slices;
     this.all = all;
     this.own = own;
+    this.confinement = new Confinement(own.cardinality());
   }
 
   /**

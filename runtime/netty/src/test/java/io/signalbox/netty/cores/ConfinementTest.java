@@ -9,7 +9,7 @@ class ConfinementTest {
   private static final Load IDLE = new Load(0.1, 0, 0.9, 0.9);
   private static final Load BUSY = new Load(3, 1, 0.2, 0.5);
 
-  private final Confinement confinement = new Confinement();
+  private final Confinement confinement = new Confinement(4);
 
   @Test
   void loopsKeepToTheirCoresOnlyWhileTheyAreBusy() {
@@ -32,6 +32,25 @@ class ConfinementTest {
   void loopsLeaveCoresThatOthersHaveTooOnAFullMachine() {
     after(1, BUSY);
     assertThat(after(Confinement.SECONDS_OF_HARM, new Load(1, 3, 0, 0))).isFalse();
+  }
+
+  @Test
+  void loopsReturnAtOnceWhenTheMachineHasFilledAndTheyFitTheirCores() {
+    after(1, BUSY);
+    assertThat(after(Confinement.SECONDS_OF_HARM, new Load(4, 1, 0, 0.6))).isFalse();
+    assertThat(after(5, new Load(4.5, 1, 0.1, 0.1))).isFalse();
+    assertThat(after(1, new Load(3.5, 1, 0.1, 0.1))).isTrue();
+    assertThat(after(5, BUSY)).isTrue();
+  }
+
+  @Test
+  void loopsDoNotReturnEarlyToCoresThatOthersHaveToo() {
+    Load contended = new Load(1, 3, 0, 0);
+    after(1, BUSY);
+    after(Confinement.SECONDS_OF_HARM, contended);
+    for (int second = 0; second < Confinement.SECONDS_UNTIL_NEXT_TRY; second++) {
+      assertThat(after(1, contended)).isFalse();
+    }
   }
 
   @Test
