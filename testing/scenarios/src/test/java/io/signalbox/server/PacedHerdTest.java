@@ -29,6 +29,11 @@ class PacedHerdTest {
   }
 
   @Test
+  void aSmallerHerdIsSpreadAlmostAsFar() {
+    assertThat(timeToTell(200, ofMillis(2))).isBetween(ofMillis(28), ofMillis(40));
+  }
+
+  @Test
   void aLargerHerdTakesLittleLonger() {
     assertThat(timeToTell(2000, ofMillis(2))).isBetween(ofMillis(28), ofMillis(45));
   }
