@@ -1,6 +1,6 @@
 # Cores of their own for the relays
 
-2027-01-10 · current
+2027-01-10 · current, but a process now [returns to its share sooner](keeping-to-the-dealt-cores.md)
 
 ## Problem
 

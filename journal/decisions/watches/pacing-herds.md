@@ -1,6 +1,6 @@
 # Pacing herds on a crowded loop
 
-2027-01-10 · current
+2027-01-10 · current, but the line now [moves by 12 watchers](../requests/keeping-to-the-dealt-cores.md)
 
 ## Problem
 
