@@ -20,6 +20,7 @@ store:
   # 3 or 5, for a new store. Later, first run 'signalbox copies' or 'signalbox voters'.
   copies: 3
   voters: 3
+  # Kubernetes refuses a later change of these. The guide says how to enlarge the volumes.
   volume:
     size: 50Gi
     # Empty means the default class. Every commit waits for a sync, so choose a quick one.
