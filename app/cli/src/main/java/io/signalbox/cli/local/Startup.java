@@ -171,16 +171,23 @@ final class Startup {
 
   private static CommandFailure stopped(LocalNode node) {
     try {
-      String lastWords =
-          new String(Files.readAllBytes(node.log()), UTF_8)
-              .lines()
-              .filter(line -> !line.startsWith("\t"))
-              .reduce("", (_, later) -> later)
-              .replaceFirst("^signalbox: ", "");
+      String lastWords = lastWords(new String(Files.readAllBytes(node.log()), UTF_8));
       return new CommandFailure(
           node.name() + " stopped: " + lastWords + " (see " + node.log() + ")");
     } catch (IOException failure) {
       return new CommandFailure(node.name() + " stopped, and " + node.log() + " is lost", failure);
     }
+  }
+
+  /** Other threads may still log after the error that stops a node. */
+  static String lastWords(String log) {
+    List<String> lines = log.lines().filter(line -> !line.startsWith("\t")).toList().reversed();
+    return lines.stream()
+        .dropWhile(line -> line.matches("\\S+ (INFO|WARN) .*"))
+        .findFirst()
+        .filter(line -> line.matches("\\S+ ERROR .*|signalbox: .*"))
+        .or(() -> lines.stream().findFirst())
+        .orElse("")
+        .replaceFirst("^signalbox: ", "");
   }
 }
