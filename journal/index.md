@@ -9,7 +9,7 @@ If you are new here, begin with [the twenty to read first](read-first.md).
 |---|---|---|---|
 | architecture | The goals, the store contract, the keys and the modules | [12](#decisions-architecture) |  |
 | store | Raft, replication, disks and FoundationDB | [30](#decisions-store) | [54](#bugs-store) |
-| requests | The read and write paths, contention and their speed | [31](#decisions-requests) | [13](#bugs-requests) |
+| requests | The read and write paths, contention and their speed | [32](#decisions-requests) | [13](#bugs-requests) |
 | sessions | Handshakes, heartbeats, expiry, ephemerals and locks | [28](#decisions-sessions) | [57](#bugs-sessions) |
 | watches | Subscriptions, events and catching up after a reconnect | [25](#decisions-watches) | [49](#bugs-watches) |
 | clients | The wire protocol and the client libraries | [7](#decisions-clients) | [22](#bugs-clients) |
@@ -17,7 +17,7 @@ If you are new here, begin with [the twenty to read first](read-first.md).
 | security | ACLs, authentication, TLS and the audit log | [8](#decisions-security) | [11](#bugs-security) |
 | recovery | Backup, restore, the archive and the standby | [17](#decisions-recovery) | [51](#bugs-recovery) |
 | migration | Import, export and planned moves | [7](#decisions-migration) | [26](#bugs-migration) |
-| operations | Installing, upgrading, monitoring and the commands | [26](#decisions-operations) | [13](#bugs-operations) |
+| operations | Installing, upgrading, monitoring and the commands | [26](#decisions-operations) | [14](#bugs-operations) |
 | testing | The simulator, the checkers and the benchmark | [27](#decisions-testing) | [8](#bugs-testing) |
 
 The [measurements](#measurements) and the [experiments](#experiments) are not divided by area.
@@ -98,9 +98,10 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-08 [Warming up a cold JVM](decisions/requests/warming-up.md)
 - 2027-01-10 [A few clients that wait](decisions/requests/a-few-clients-that-wait.md)
 - 2027-01-10 [A server waits for memory, and for TCP](decisions/requests/waiting-for-memory.md)
-- 2027-01-10 [Cores of their own for the relays](decisions/requests/cores-for-relays.md)
+- 2027-01-10 [Cores of their own for the relays](decisions/requests/cores-for-relays.md) · current, but a process now [returns to its share sooner](decisions/requests/keeping-to-the-dealt-cores.md)
 - 2027-01-10 [Counting descendants](decisions/requests/counting-descendants.md)
 - 2027-01-10 [Encoding in place, and what a transaction as bytes could save](decisions/requests/encoding-in-place.md)
+- 2027-01-10 [Keeping to the dealt cores, and a gentler pace for herds](decisions/requests/keeping-to-the-dealt-cores.md)
 - 2027-01-10 [The ledger of a write, and what could be struck from it](decisions/requests/the-ledger-of-a-write.md)
 - 2027-01-10 [What TLS and large values still cost](decisions/requests/tls-and-large-values.md)
 
@@ -158,7 +159,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [A hidden deletion shows nothing at a reconnect](decisions/watches/a-hidden-deletion-shows-nothing.md)
 - 2027-01-09 [What no server can tell of events](decisions/watches/what-no-server-can-tell-of-events.md)
 - 2027-01-10 [An event need not wait for a ping, unless its client owns an ephemeral](decisions/watches/an-event-need-not-wait-for-a-ping.md)
-- 2027-01-10 [Pacing herds on a crowded loop](decisions/watches/pacing-herds.md)
+- 2027-01-10 [Pacing herds on a crowded loop](decisions/watches/pacing-herds.md) · current, but the line now [moves by 12 watchers](decisions/requests/keeping-to-the-dealt-cores.md)
 - 2027-01-10 [Resuming watches as a state machine](decisions/watches/resuming-as-a-state-machine.md)
 - 2027-01-10 [Subscribers beside their node](decisions/watches/subscribers-beside-their-node.md)
 - 2027-01-10 [What an event writes](decisions/watches/what-an-event-writes.md)
@@ -648,6 +649,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [The console said what it did not know](bugs/operations/bug-the-console-said-what-it-did-not-know.md)
 - 2027-01-09 [The guides could neither empty a full store nor go back to 0.3](bugs/operations/bug-two-ways-out-did-not-work.md)
 - 2027-01-09 [`config` passed two values as one](bugs/operations/bug-config-passed-two-values-as-one.md)
+- 2027-01-10 [A limit held calls back unseen](bugs/operations/bug-a-limit-held-calls-back-unseen.md)
 
 ## Bugs: testing
 

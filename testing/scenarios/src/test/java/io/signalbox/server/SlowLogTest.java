@@ -33,6 +33,7 @@ import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the slow log notes, and whom it tells. {@code BlameTest} has the disks and links. */
 class SlowLogTest extends WithOperator {
@@ -111,6 +112,22 @@ class SlowLogTest extends WithOperator {
         .allMatch(
             it -> it.cause() == Cause.LIMIT && it.stages().get(Stage.LIMIT) > 0.9 * it.millis());
     assertThat(rows).filteredOn(it -> it.cause() == Cause.STORE).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A call that a limit holds behind one that is under way seems to wait for that one",
+      withExceptions = AssertionError.class)
+  void aLimitIsBlamedThoughItHasRoomAgainAfterEachCommit() {
+    limit(path("/b"), 150, 0, 0, 0);
+    Client limited = rig.connect(0);
+    rig.store.setSyncTime(ofMillis(30));
+    for (int i = 0; i < 300; i++) {
+      limited.send(set("/b", "x"));
+    }
+    rig.runFor(ofSeconds(3));
+
+    assertThat(slowest().requests().getFirst().cause()).isEqualTo(Cause.LIMIT);
   }
 
   @Test

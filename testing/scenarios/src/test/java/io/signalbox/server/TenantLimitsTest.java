@@ -204,6 +204,19 @@ class TenantLimitsTest extends WithOperator {
     assertThat(count("delayed", "writes")).isGreaterThan(20);
   }
 
+  /** By the time that one batch is answered, the limit has room for the next call again. */
+  @Test
+  void aDelayIsCountedThoughEarlierCallsAreStillUnderWay() {
+    limit(TEAM, 150, 0, 0, 0);
+    rig.store.setSyncTime(ofMillis(30));
+    flood(client, SET, 64);
+    rig.runFor(ofSeconds(2));
+    double before = count("delayed", "writes");
+    rig.runFor(ofSeconds(2));
+
+    assertThat(count("delayed", "writes") - before).isGreaterThan(10);
+  }
+
   @Test
   void locksAreReleasedWithoutWaitingButNothingElseIsDeletedSo() {
     client.must(times(50, i -> create("/team/lock" + i, EPHEMERAL)));

@@ -82,7 +82,6 @@ final class Tap {
   }
 
   void await(Throttle throttle) {
-    bucket.counts.delayed().increment();
     waiting.add(throttle);
     if (!hasQueue) {
       hasQueue = true;

@@ -41,6 +41,9 @@ public abstract class Throttle {
   /** Where the first call that is not paid for waits, and has waited. */
   private @Nullable Tap awaited;
 
+  /** Where its delay has been counted. It does not wait there while earlier calls are under way. */
+  private @Nullable Tap delayedAt;
+
   private long awaitedCost;
   private boolean awaitsFirstRead;
   private List<Tap> passed = List.of();
@@ -84,6 +87,7 @@ public abstract class Throttle {
       passed = List.of();
     }
     paidCalls = calls.size();
+    delayedAt = null;
   }
 
   /** Whether these calls would take longer than that, even with all of each rate to themselves. */
@@ -103,6 +107,7 @@ public abstract class Throttle {
       stopWaiting();
       passed = List.of();
       paidCalls = calls.size();
+      delayedAt = null;
     }
   }
 
@@ -167,6 +172,10 @@ public abstract class Throttle {
     for (int i = 0; i < taps.size(); i++) {
       Tap tap = taps.get(i);
       if (!passed.contains(tap) && !tap.isOpen()) {
+        if (tap != delayedAt) {
+          delayedAt = tap;
+          tap.bucket.counts.delayed().increment();
+        }
         if (paidCalls == 0) {
           awaited = tap;
           awaitedCost = tap.cost;
@@ -188,6 +197,7 @@ public abstract class Throttle {
       passed = List.of();
     }
     paidCalls++;
+    delayedAt = null;
     // Until it has had one reply, a batch of reads might cost anything.
     return !(countsBytes && isFirstRead);
   }
