@@ -91,3 +91,67 @@ That the packets to the store were most of what a large cluster's server pays ex
 ## The third question: the release
 
 Does release 0.6 still scale as e2fa180b did, and where between the two sizes does a server's share fall? The servers' sends and the store's disk work and restart have changed since, and the manual may publish only figures of the released code. One machine cannot answer this, for the reason at the top. The smallest test is the same cluster, grown from 6 to 12 and then 24 servers, and saturated at each size.
+
+### The answer: 1.8 times for twice the machines, and an estimated 3.0 for four times
+
+This is the release tarball of 07f580b0, without the patch that logs the windows, on a third set of machines. Each run began on an empty store.
+**The largest size has no counted peak, and the power was not cut.** Both of its runs were stopped before their report, as told [below](#what-went-wrong).
+
+| Data nodes; servers | Offered in overload | Acknowledged a second | A server's share | Times the smallest |
+|---|---|---|---|---|
+| 3; 6 | 165,000; 180,000; 200,000 | 119,335; 122,694; 112,058 | 19,700 | |
+| 3; 6, again | 135,000; 145,000; 155,000 | 116,813; 122,094; 118,265 | 19,800 | |
+| 6; 12 | 250,000; 270,000; 290,000 | 205,317; 218,105; 226,019 | 18,000 | **1.83** |
+| 12; 24 | 500,000; 540,000; 580,000 | *estimated* 324,000; 285,000; 204,000 | *11,300* | *2.3* |
+| 12; 24, again | 400,000; 420,000; 440,000 | *estimated* 338,000; 351,000; 369,000 | *14,700* | *3.0* |
+
+Shares and ratios are of the means. The first run of 24 servers also had a stage at 400,000, with an estimated 339,000.
+
+**The goal of 3.4 is missed again.** It needs 403,000, and in no stage of the last run did more than 385,000 writes a second end, failed ones included.
+A server's share fell by 9% in the first doubling, and by about 19% in the second. The second run of 24 servers was offered the least for each server, and had a shorter warm-up.
+
+The smallest size equals the 122,280 of 18aff2e7, and is 15% below e2fa180b's best. No older build ran on these machines, so we cannot say whether the code or the hosts did that.
+
+At an equal 10,000 writes a second for each server, p50 / p99 in ms:
+
+| Servers | Write | Bare trip | A server's cores: ours; tunnels and kernel | Most cores stolen from a server |
+|---|---|---|---|---|
+| 6 | 30 / 248 | 4.2 / 48 | 1.16; 1.46 | 0.3 |
+| 6, again | 46 / 1,343 | 7.3 / 90 | 1.27; 1.29 | 1.1 |
+| 12 | 45 / 289 | 6.3 / 45 | 1.18; 1.46 | 0.8 |
+| 24 | p50 unknown; a second's p99 rose from 2 s to failed | 8.4 / 169 | 1.26; 1.52 | 2.3 |
+| 24, again, with a backlog from its warm-up | p50 unknown; a second's p99 was 5 to 10 s | 10.5 / 240 | 1.38; 1.55 | 2.0 |
+
+The first run of 24 servers did not hold even this rate. One server lost 2.3 cores to its host. Another had no idle time, spent 0.8 of a core compiling, and sent a quarter of what the rest did. That machine was also the slowest in the second run's last stage.
+
+At the best stages the servers' machines were the limit, with 0.4 to 0.6 of a core idle. The resolver took at most 0.21, 0.37 and 0.59 of a core at the three sizes.
+The fall to 204,000 was different: the servers had 1.3 cores idle, while the hosts stole about two cores from each of three data nodes. Those nodes probably set the pace, but these runs cannot separate that from the deeper overload.
+
+### Expired sessions
+
+**Live sessions expired in every run,** all of them in or just after a stage of overload:
+
+| Servers | Live sessions that expired | Audit of all znodes and events |
+|---|---|---|
+| 6 | 129 and 4, of 30,000 | Passed twice |
+| 12 | 23 of 60,000 | Passed |
+| 24 | At least 130 and 13, of 120,000 | Not reached |
+
+The servers logged that these clients were silent for a whole timeout. At 6 and 12 servers, TCP on a server's machine resent 900 to 1,400 segments a second in overload, and a bare trip's p99 was 0.9 to 9 s. So back-off is again the likely cause, and again unproved. At 24 servers that p99 was under 0.6 s, which supports it less.
+No other answer was wrong, as far as each run got.
+
+The 24 servers also expired 1,014 and 627 sessions that no client missed, nearly all about one timeout after the sessions were opened. A client gives a handshake the timeout divided by the number of servers, here 750 ms. So these were probably sessions whose handshakes had been abandoned.
+
+### What went wrong
+
+The runs of 24 servers had time limits, to bound their cost, and both limits were too short. We had allowed for the earlier runs' pauses between stages, of 6 to 9 s, and the backlogs now took 10 to 27 s to drain.
+In the first run one load process had also gone early, for a reason that we did not find. The second run used what had been set aside for the power cut, and was stopped in its last drain. All the runs took 72 core-hours.
+
+`bench fleet` writes its report only at the end, and its line for each second counts failed and unsent writes with the acknowledged ones. So the estimates come from the bytes that the servers' machines sent, at 3,300 for a write:
+
+- In the nine counted stages of overload, a write took 3,231 to 3,345 bytes. At 24 servers, 18aff2e7 had taken 3,114 to 3,160, which would make the estimates about 5% higher.
+- Where a second's p99 is a number, under 1% of its writes failed. The last run's first stage had only such seconds: they give 263,000, and the bytes 265,000. The first four seconds of its last stage give 363,000.
+
+Next time, give the largest size fewer stages, let its run end by itself, and have the load generator write each stage as it ends.
+
+Two wrong guesses: that six servers would peak near 145,000, which made the first run's overload too deep, and that a milder one would then raise the peak. It only expired fewer sessions.
