@@ -145,7 +145,7 @@ The 24 servers also expired 1,014 and 627 sessions that no client missed, nearly
 ### What went wrong
 
 The runs of 24 servers had time limits, to bound their cost, and both limits were too short. We had allowed for the earlier runs' pauses between stages, of 6 to 9 s, and the backlogs now took 10 to 27 s to drain.
-In the first run one load process had also gone early, for a reason that we did not find. The second run used what had been set aside for the power cut, and was stopped in its last drain. All the runs took 72 core-hours.
+Both were stopped in their last drain, and the second used what had been set aside for the power cut. All the runs took 72 core-hours.
 
 `bench fleet` writes its report only at the end, and its line for each second counts failed and unsent writes with the acknowledged ones. So the estimates come from the bytes that the servers' machines sent, at 3,300 for a write:
 
