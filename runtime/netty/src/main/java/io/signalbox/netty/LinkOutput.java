@@ -230,6 +230,8 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
    * cache. It gets only what the kernel has no room for.
    */
   void sendRun() {
+    // A write can end inside this call, and the receiver may then begin the next run.
+    int start = runStart;
     int bytes = runBytes;
     runBytes = 0;
     if (bytes == 0 || !(bare == null ? socket().isActive() : bare.isOpen())) {
@@ -241,10 +243,10 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
       int taken = 0;
       int sent = 0;
       if (bare != null && isFirst && tls == null) {
-        taken = bare.send(run, runStart, runStart + bytes);
+        taken = bare.send(run, start, start + bytes);
         sent = taken;
       } else if (bare != null && isFirst && tls != null && tls.mayEncrypt()) {
-        ByteBuffer frames = run.slice(runStart, bytes);
+        ByteBuffer frames = run.slice(start, bytes);
         while (sent == taken && tls.takesMoreOf(frames)) {
           ByteBuffer records = tls.encrypt(frames);
           taken = frames.position();
@@ -256,7 +258,7 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
         }
       }
       if (taken < bytes) {
-        sendRest(copyOf(run.slice(runStart + taken, bytes - taken)));
+        sendRest(copyOf(run.slice(start + taken, bytes - taken)));
       }
       onSent(sent);
     } catch (IOException failure) {

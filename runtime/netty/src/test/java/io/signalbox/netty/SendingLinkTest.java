@@ -1,11 +1,15 @@
 package io.signalbox.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.channel.unix.Socket;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,6 +47,7 @@ class SendingLinkTest {
   private final byte[] lent = new byte[MAX_FRAME_BYTES];
   private final List<byte[]> unheard = new ArrayList<>();
   private final NettyLink link;
+  private Runnable onWritable = () -> {};
 
   SendingLinkTest(boolean hasTls) {
     Network network = hasTls ? host.network().securedBy(Tls.mutual(files)) : host.network();
@@ -97,6 +102,35 @@ class SendingLinkTest {
     assertThat(CompletableFuture.supplyAsync(link::unsentBytes, loop).join()).isZero();
   }
 
+  /** A full socket stands in for a kernel that has no room at one call, and room at the next. */
+  @Test
+  void aFrameThatIsSentWhenRoomReturnsSparesTheRestOfTheRun() throws Exception {
+    lend(20, 1_000_000);
+    assertAllHeard();
+    assumeTrue(Transport.best() != Transport.NIO, "only a native socket goes past Netty");
+    var full = Socket.newSocketStream();
+    try (var deaf = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      full.setSendBufferSize(4096);
+      full.connect(deaf.getLocalSocketAddress());
+      for (int i = 0; i < 50; i++) {
+        full.send(ByteBuffer.allocateDirect(1 << 20), 0, 1 << 20);
+        Thread.sleep(10);
+      }
+      byte[] frame = new byte[340_000];
+      random.nextBytes(frame);
+      unheard.addAll(List.of(frame, new byte[] {7}));
+      loop.execute(
+          () -> {
+            link.bare = full;
+            onWritable = () -> link.send(ByteBuffer.wrap(new byte[] {7}));
+            link.sendLent(frame, frame.length, new byte[0]);
+          });
+      assertAllHeard();
+    } finally {
+      full.close();
+    }
+  }
+
   /** In one turn, from an array that each frame overwrites. */
   private void lend(int count, int maxBytes) {
     List<byte[]> frames = new ArrayList<>();
@@ -134,6 +168,11 @@ class SendingLinkTest {
     @Override
     public void onFrame(ByteBuffer frame) {
       heard.add(frame);
+    }
+
+    @Override
+    public void onWritable() {
+      onWritable.run();
     }
 
     @Override
