@@ -531,6 +531,24 @@ class WatchListTest extends MovingWatcher {
     assertThat(watcher.events()).as("it is known now").containsExactly("CREATED /y");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Go that lists in the same order twice is taken for Node.js",
+      withExceptions = AssertionError.class)
+  void evenIfItDrawsTheSameOrderTwice() {
+    beginOnASecondConnection(Library.GO, 0);
+    watcher.outcomes(get("/a", true), get("/b", true), exists("/x", true));
+    writer.must(create("/x", PERSISTENT));
+    loseTheConnection(true);
+    watcher.connect(2);
+    assertAHangUpAt(watcher.fullPiece(List.of("/a"), NONE));
+
+    watcher.connect(0);
+    listBehindARead(NONE);
+
+    assertThat(watcher.events()).isEmpty();
+  }
+
   private void listBehindARead(List<String> missing) {
     int read = watcher.send(get("/b", false));
     watcher.must(watcher.fullPiece(List.of("/a"), NONE));
