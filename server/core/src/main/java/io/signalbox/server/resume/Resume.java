@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides how one connection takes over its session's watches. It takes an {@link Input} and the
  * time, changes only itself and its {@link SessionWatches}, and returns {@linkplain Effect
- * effects}. ARCHITECTURE.md has its table.
+ * effects}. server/README.md has its table.
  *
  * <p>Its parts are the {@link Replay} of the logs, a {@link SetWatchesHandler} for each piece of
  * the client's list, the search for the {@link ListEnd}, and what the {@link LastConnection} has

@@ -23,7 +23,7 @@ import java.util.OptionalLong;
  * <p>A primary is <i>stopped</i> by a marker that comes with every server's tail. No reply, write
  * or heartbeat counts before the watermark has reached it, and no watermark passes that marker.
  *
- * <p>A standby that may have missed a lock has an <i>grace period</i> on new ephemerals. That is a
+ * <p>A standby that may have missed a lock has a <i>grace period</i> on new ephemerals. That is a
  * marker too. It names a session without a client, whose expiry measures the time.
  */
 public final class Failover {
