@@ -26,7 +26,13 @@ void main(String[] arguments) throws Exception {
       switch (order[0]) {
         case "fill" -> fill(order[1], Integer.parseInt(order[2]));
         case "churn" -> {
-          for (int i = 0; i < 100; i++) sessions.getFirst().setData("/first/odd", new byte[1_000_000], -1);
+          for (int i = 0; i < 100; i++) {
+            try {
+              sessions.getFirst().setData("/first/odd", new byte[1_000_000], -1);
+            } catch (SystemErrorException | QuotaExceededException _) {
+              Thread.sleep(1000); // A small store is full until it drops the overwritten values.
+            }
+          }
         }
         case "walk" -> walk(order[1]);
         case "use" -> use();
