@@ -14,7 +14,7 @@ load was from 40 to 200 on 32, so no time here is a measurement. "Under load" me
 | A roll whose store node never came back, run again after its removal | It waited for the removed node. This was found by reading, and then shown by a test. | It carries on. A lost server needs `--afresh`, since one that has stopped cleanly looks the same. |
 | `roll --only store` on combined nodes | It counted 1/3, 2/3, 4/4, and said that a server was left out which it then started. | It counts and names only what it was asked to restart. |
 | `roll` from 0.5 under load | Every new server crashed in the slow log, at its first slow delete. | Another model had just found and fixed that. The trials of `slow` had passed, since they deleted nothing. |
-| The same after that fix, with one of three servers killed first | **32 of 2,016 sessions expired or gave up.** | Open: see below. |
+| The same after that fix, with one of three servers killed first | **32 of 2,016 sessions expired or gave up.** | It was [starvation](../measurements/closing-check-upgrades.md#the-expiries-in-a-roll). |
 | `slow`, after four pauses of a server of 0.6 s each | The client had four slow sets, and the command listed none. They had waited unread. | The guide says so. |
 | Turning on `auth.require-login` by a reload | A watcher without a login got events for its whole timeout of 10 s. | The guide says so. |
 
