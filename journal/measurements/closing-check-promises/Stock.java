@@ -48,7 +48,8 @@ void work(String servers, Path stop) {
       } catch (KeeperException.BadVersionException twoHolders) {
         say("WRONG", "curator-count", sent, "two_holders");
       } catch (Exception failure) {
-        say("failed", written, sent, failure.getClass().getSimpleName());
+        failure.printStackTrace();
+        say(failure instanceof KeeperException ? "failed" : "WRONG", written, sent, failure.getClass().getSimpleName());
       }
     }
   }

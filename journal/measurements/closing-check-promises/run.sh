@@ -29,7 +29,7 @@ start_stock_clients() {
 
 end_stock_clients() {
   touch "$dir/stop"
-  for pid in "${stock[@]}"; do timeout 100 tail --pid "$pid" -s 0.2 -f /dev/null || { note "a stock client hangs"; kill "$pid"; }; done
+  for pid in "${stock[@]}" $pages; do timeout 60 tail --pid "$pid" -s 0.2 -f /dev/null || { note "client $pid has not ended"; kill "$pid"; }; done
   timeout 60 $python "$here/stock.py" last "$connect" >"$dir/last.record" 2>>"$dir/stock.err" || note 'no last read'
   $python "$here/stock.py" check "$dir"/*.record >"$dir/stock.log" 2>&1; note "stock clients exited with $?"
   wait $pages; note "pages exited with $?"

@@ -1,15 +1,20 @@
-"""wire.py blobs|pages|edge SERVERS STOP_FILE SEED: bare clients that check their own answers.
+"""wire.py blobs|large|pages|edge SERVERS STOP_FILE SEED: bare clients that check their own answers.
 
 blobs  writes large values, and expects the last acknowledged one or the one that got no answer.
+large  pipelines sets and gets of up to a megabyte, and reads slowly. TLS_DIR names a client's certificates.
 pages  lists 30,000 lasting children page by page among others that come and go, across reconnects.
 edge   sessions with 20 ephemerals fall silent, and come back just before or after they are due.
 """
-import asyncio, collections, os, random, struct, sys, time
+import asyncio, collections, os, random, ssl, struct, sys, time
 
 mode, servers, stop_file, seed = sys.argv[1:]
 rng, counts, root = random.Random(seed), collections.Counter(), f'/{mode}-{seed}'
 BROKEN = (OSError, EOFError, asyncio.TimeoutError)
 CONNECTIONLOSS, NONODE, now = -4, -101, time.monotonic
+tls = None
+if folder := os.environ.get('TLS_DIR'):
+    tls = ssl.create_default_context(cafile=folder + '/ca.crt')
+    tls.load_cert_chain(folder + '/tls.crt', folder + '/tls.key')
 
 
 class Expired(Exception):
@@ -70,7 +75,7 @@ class Session:
 
     async def call(self, op, body=b''):
         if not self.out:
-            self.into, self.out = await asyncio.open_connection(*rng.choice(servers.split(',')).split(':'))
+            self.into, self.out = await asyncio.open_connection(*rng.choice(servers.split(',')).split(':'), ssl=tls)
             reply = await self.exchange(struct.pack('>iqiq', 0, self.zxid, self.timeout * 1000, self.id) + text(self.password) + b'\0')
             if struct.unpack_from('>i', reply, 4)[0] <= 0:
                 self.drop()
@@ -132,6 +137,40 @@ async def blobs(number):
         await verify(path)
 
 
+async def large(number):
+    session, path, held = Session(), f'{root}/{number}', [b'']
+    await session.retry(1, create(path))
+    while running():
+        error, body = await session.retry(4, text(path) + b'\0')
+        expect(not error and body[4:-68] in held, 'lost or changed', path, error)
+        held, expected = [body[4:-68]], []
+        for _ in range(rng.randrange(1, 12)):
+            session.xid += 1
+            if rng.random() < 0.4:
+                size = rng.choice([rng.randrange(1040000), rng.choice([16, 64, 96, 256, 320, 384, 512]) * 1024 + rng.randrange(-200, 50), 9])
+                held.append(rng.randbytes(size))
+                request = struct.pack('>ii', session.xid, 5) + text(path) + text(held[-1]) + struct.pack('>i', -1)
+            else:
+                request = struct.pack('>ii', session.xid, 4) + text(path) + b'\0'
+            expected.append((session.xid, request[7] == 4, held[-1]))
+            session.out.write(text(request))
+        try:
+            for xid, is_get, value in expected:
+                await asyncio.sleep(rng.choice([0, 0, 0, 0.2]))
+                async with asyncio.timeout(20):
+                    reply = await session.into.readexactly(struct.unpack('>i', await session.into.readexactly(4))[0])
+                got, _, error = struct.unpack_from('>iqi', reply)
+                if error == CONNECTIONLOSS:
+                    raise EOFError()
+                expect((got, error) == (xid, 0) and (not is_get or reply[20:-68] == value), 'wrong reply', path, got, xid, error)
+                held = held[next(i for i, it in enumerate(held) if it is value):]
+                counts['gets' if is_get else 'sets'] += 1
+                counts['bytes'] += len(value)
+        except BROKEN:
+            session.drop()
+            counts['broken pipelines'] += 1
+
+
 LASTING = [f'{i:06d}' for i in range(30000)]
 
 
@@ -149,6 +188,8 @@ async def pages(by_name):
     while running():
         listed, cursor, size, moved = [], 0, rng.choice([97, 1000, 7000]), False
         while cursor != -1:
+            if not running():
+                return
             before = session.out
             if rng.random() < 0.03:
                 session.drop()
@@ -206,9 +247,9 @@ async def main():
             await session.retry(14, multi_create([f'{root}/{n}' for n in LASTING[start:start + 3000]]))
         await asyncio.gather(pages(False), pages(False), pages(True), pages(True), *(churn() for _ in range(6)))
     else:
-        await asyncio.gather(*(map(blobs, range(16)) if mode == 'blobs' else map(edge, range(300))))
+        await asyncio.gather(*map(globals()[mode], range(300 if mode == 'edge' else 16)))
     print(mode, dict(counts))
-    return counts['WRONG'] > 0 or not counts[{'pages': 'listings', 'blobs': 'sets', 'edge': 'expired'}[mode]]
+    return counts['WRONG'] > 0 or not counts[{'pages': 'listings', 'blobs': 'sets', 'large': 'gets', 'edge': 'expired'}[mode]]
 
 
 sys.exit(asyncio.run(main()))
