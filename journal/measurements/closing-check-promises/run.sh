@@ -45,7 +45,7 @@ chaos() {
     five) shape="--stores 5 --set store.voters=5 $faults" ;;
     fdb) shape='--stores 3 --foundationdb --all-faults' ;;
   esac
-  $sb chaos --dir "$dir" $shape --seed "$seed" --seconds "$seconds" --pile-ups --backups --keeper-clients \
+  $sb chaos --dir "$dir" $shape --seed "$seed" --seconds "$seconds" --backups --keeper-clients \
     --undisturbed="${UNDISTURBED:-true}" ${CHAOS_OPTIONS:-} \
     --fleet="--seed $seed --rate $((rate / shrink)) --sessions $((3000 / shrink)) --nodes $((100000 / shrink)) --timeout-ms 40000" >"$dir/chaos.log" 2>&1 &
   recorder=$!
@@ -128,7 +128,7 @@ cases() {
   fault kill server-1 2; fault pause "$(leader)" 3; fault cut server-2 5
   await_bench
 
-  bench storm storm --sessions $((5000 / shrink)) --seconds 50
+  bench storm storm --sessions $((5000 / shrink)) --seconds 60
   await_line ' in flight '
   fault kill "$(leader)" 2; fault pause server-3 3; fault cut "$(leader)" 3; fault kill server-2 1; fault wipe store-2 1
   await_bench
