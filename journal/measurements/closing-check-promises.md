@@ -5,7 +5,14 @@
 A model that wrote none of the product listed what the brief and the guides promise, and checked records of clients' requests against that list, on real processes under faults.
 Each run was made once. The scripts are in [closing-check-promises](closing-check-promises/run.sh).
 
-@RESULT@
+**The commit is 67cff7e3. No run found a lost write, a stale or wrong answer, a lost event or a lock with two holders. But deadlines were missed, and FoundationDB is only partly checked.**
+
+- With five voters, the rack's last ephemeral went at T + 7.3 s, where T + 5 s is promised. With three copies it went at T + 4.9 s.
+- FoundationDB collapsed under the planned load, before any fault, and live clients gave up their sessions.
+- On FoundationDB the rack failed too, with late deletions and lost sessions. The herd and the storm were not run there on this commit.
+
+The machine was not idle, as it should have been. The runs had 18 of its 32 cores, other tests ran on those too, and the load average was mostly 55 to 110. The host stole up to 2.9 cores.
+So *record* ran with `--undisturbed=false`, which excuses a late cleanup during a pause of all writes. A fix to the sending of TLS frames landed later, and none of these runs has it.
 
 ## The checks
 
@@ -23,15 +30,64 @@ Each run was made once. The scripts are in [closing-check-promises](closing-chec
 Each set-up has two runs. *Chaos* has *record*, *fleet*, *stock*, *pages* and backups, with 270 s of random faults. *Cases* has *rack*, *herd* and *storm* in turn, with *record*, *stock* and *pages* beside them.
 The set-ups are three copies on three nodes, five voters with three copies, and FoundationDB with three processes and two copies. FoundationDB's processes are only killed and paused, so a kill stands for a wipe and a pause for a cut.
 
-@RUNS@
+## The runs
+
+| Run | Seed | Faults | Requests in *record* | Other load | Result |
+|---|---|---|---|---|---|
+| Chaos, three copies | 8601 | 19 | 171,062 | *Fleet*: 2,302,998 writes and 969,468 events | Held. |
+| Chaos, five voters | 8603 | 19 | 181,137 | *Fleet*: 2,326,467 writes and 1,136,335 events | Held. |
+| Cases, three copies | 8602 | 8, and 4 pauses of the cleaner | 104,832 | *Herd*: 1,200,000 events. *Storm*: 1,472,592 names | Held. |
+| Cases, five voters | 8604 | 8, and 5 pauses of the cleaner | 101,731 | *Herd*: 1,200,000 events. *Storm*: 1,525,819 names | ***Rack* failed.** The rest held. |
+
+Each chaos run killed, paused, cut off and drained servers, and killed all of them. It paused, cut off and drained a store node, killed all of them, restarted one beside another that was down, and brought back one old and one empty disk.
+
+### The late rack
+
+With five voters, 19,789 events of deletions came after T + 5 s. The median deletion took T + 3.8 s, and none was early. The load average rose from 80 to 108 meanwhile, and the bystanders' write p99 was 533 ms.
+The guides except starved cores, and that is the likely cause. We have not shown it: there was no quiet machine on which to tell it from the effect of the paused cleaner.
+All three racks of full size on the built-in store, the rehearsal's included, took T + 4.9 s or more.
+
+The paused server expired sessions of *edge*, but was paused while most of the rack fell due. Nothing made sure that a pause fell between a scan and its commit.
+
+### FoundationDB
+
+**The planned chaos run failed** (seed 8605, at a load average of about 60). *Fleet* offered 2,000 writes a second, and got under 300 from the first second. After a minute almost nothing was answered, and 2,032 of its 3,000 sessions were given up or expired.
+The recorded clients could not connect, so no fault was caused and there is no record. Three processes on shared cores are a small FoundationDB, but the rate fell to nearly nothing and did not level off. We did not find out why, nor whether 0.5 does the same.
+
+Our script then hung for six minutes, which left no time for the planned cases. Two **lighter** runs followed. They do not replace those.
+
+| Run | Load | Result |
+|---|---|---|
+| Chaos for 80 s, seed 8611, at a load average of 35 | *Fleet* had 300 sessions and 100 writes a second. | Held, in all 14 of *record*'s checks, over 32,330 requests and 11 faults. So did *fleet*, *stock*, *pages* and one backup. |
+| Cases, seed 8612, at a load average of about 32 | The rack had its full size, but only 100 bystanders with 50 writes a second. | ***Rack* failed.** The first late deletion came at T + 6.8 s. Two minutes after the timeout it was still not over, and had counted 10,607 wrong answers. Of those, 3,156 were live sessions that expired or were given up. We stopped it for lack of time, before its audit and before any verdict of *record*, *stock* or *edge*. |
+
+So **the brief's rack at full size has not been shown to work on FoundationDB.** That needs a run on an idle machine, with a larger FoundationDB, in turn with 0.5.
 
 ## Each promise and its check
 
-"Held" means in every run above that has the check, unless the row says otherwise.
+The results and counts are those of the four runs on the built-in store. FoundationDB's are [above](#foundationdb).
 
 | Promise | Source | Checked by | Result |
 |---|---|---|---|
-@PROMISES@
+| *durable* | Brief | *record*, *fleet*, *stock*, *storm* | Held: 168,738 writes acknowledged before a node fault. |
+| *atomic* | Brief | *record*, *fleet*, *stock* | Held: 26,317 multis refused or left unanswered. |
+| *ordered* | Brief | *record*, *fleet*, *herd* | Held: 942,355 replies to pipelined requests, and events. |
+| *event-first*, also for 20,000 watchers and A-B-A | Brief | *record*, *fleet*, *herd* | Held: 662,054 events followed by a reply. |
+| *resumable* | Brief | *record*, *herd*, *stock* | Held: 264,062 events for watches carried over a reconnect. |
+| *no-early-expiry*, also beside a paused cleaner | Brief | *record*, *rack*, *edge* | Held: 948 sessions resumed or expired. In *edge*, 2,032 came back in time and 2,037 expired. |
+| *prompt-cleanup* | Brief | *record*, *rack* | **Failed in *rack* with five voters.** *Record* saw 10,089 ephemerals go in time. |
+| *final* | Brief | *record*, *edge* | Held: 685 attempts by expired sessions. |
+| *sequential*, also for 5,000 creators | Brief | *record*, *stock*, *storm* | Held: 30,003 sequential names. *Storm* made 2,998,411 more. |
+| *fresh* | Brief | *record*, *fleet*, *stock* | Held: 307,027 reads sent during a node fault. |
+| One holder of a lock | Brief | *record*, *fleet*, *stock* | Held: 2,612 locks that changed hands. |
+| Stock clients and recipes work unchanged | Brief | *stock*, *record* | Held: 124,128 answers. |
+| An old or empty disk costs no right answer | Guarantees | *record*, with two old disks and four empty ones | Held. |
+| Persistent watches, containers and TTL nodes | Guarantees | *record* | Held, as part of the above. |
+| Keeper's opcodes and multi read | ClickHouse | *record*, in which two clients of five send them | Held, as part of the above. |
+| Pages list each lasting child once, in order | Compatibility | *pages* | Held: 823 listings of 91,065 pages, 2,679 of them after a reconnect. |
+| ACLs hold at each zxid | Security | *record*, on one znode | Held: 6,003 requests that an ACL had to refuse. |
+| A backup is the tree at one zxid | Backups | *record* | Held: 8 backups. |
+| Clients are served again after faults | Guarantees | *record* | Held: 160 clients served after the faults. |
 
 ### Promises that these runs did not check
 
@@ -92,7 +148,8 @@ The new fault hit 1,301 order logs, 525 logs of sections, 151 checkpoints and 15
 **On real files,** [a preloaded library](closing-check-promises/unsynced.c) saves what each unsynced write replaces. [The script](closing-check-promises/power.sh) kills all store nodes at once, and puts back from a tenth of those sectors to all of them.
 It does not take back a change to a directory.
 
-@POWER@
+Three nodes lost their power ten times in 300 s, on 8f60db04. That tore 51 files, and 651 of the lost sectors showed a reused log's old contents. One torn file was an unfinished checkpoint, which was not a reused one.
+Every node started again. *Record* held over 75,351 requests, and none of 81,522 acknowledged sets of up to 40 kB was lost. A store of one node was not tried in this way.
 
 ## The rehearsals, and what failed in them
 
@@ -112,7 +169,7 @@ These ran between 09:09 and 10:18 on ten cores that others used too, at load ave
 | Chaos, three copies, TLS between nodes, pile-ups, 70 s, seed 7331 | *Record* and *fleet* held. On disks slowed to 315 ms, Curator got no lock and *pages* finished no listing, so both counted as failed. |
 | Cases, five voters, full size, seed 7332 | **Failed.** In *rack*, 423 of the events came after T + 5 s, by 79 ms at most. *Edge* and *herd* held. We stopped it during *storm*, to free the machine. |
 
-The loads were not lowered after those failures. Pile-ups were left out of the final runs, since they left time for few other faults.
+The planned loads were not lowered after those failures. Pile-ups were left out of the final runs, since they left time for few other faults.
 
 FoundationDB's overload is not new. At 400 writes a second for 12 s, one `fdbserver` used 11.2 s of CPU under 0.5 and 11.0 s under 8f60db04, and the server 40 s and 36 s. That is one run each, on a crowded machine.
 

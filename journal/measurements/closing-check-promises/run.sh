@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # run.sh DIR SEED [chaos|cases]-[three|five|fdb]...: the closing check's runs, each once. By default all six.
 # It needs bin/install-test-clients, and for fdb FoundationDB on the PATH. SHRINK=10 divides the sizes.
+# RATE sets the main job's writes a second, and RACK_OPTIONS go to the rack's benchmark.
 set -u
 here=$(dirname "$(readlink -f "$0")") top=$1 seed=$2 shrink=${SHRINK:-1} seconds=${CHAOS_SECONDS:-270}
 root=${CHECKOUT:-$here/../../..} python=/usr/bin/python3
@@ -18,7 +19,7 @@ node_of() { $sb local "$@" --dir "$dir/cluster"; }
 pid_of() { awk -v name="$1" '$1 == name { print $3 }' <<<"$(node_of status)"; }
 
 start_stock_clients() {
-  $python "$here/stock.py" first "$connect" 2>>"$dir/stock.err"
+  timeout 60 $python "$here/stock.py" first "$connect" 2>>"$dir/stock.err"
   stock=()
   $python "$here/stock.py" run "$connect" "$dir/stop" >"$dir/kazoo.record" 2>>"$dir/stock.err" & stock+=($!)
   "$top/stock" "$connect" "$dir/stop" >"$dir/go.record" 2>>"$dir/stock.err" & stock+=($!)
@@ -116,7 +117,7 @@ cases() {
   start_stock_clients
 
   timeout 400 $python "$here/wire.py" edge "$connect" "$dir/stop-edge" "$seed" >"$dir/edge.log" 2>&1 & edge=$!
-  bench rack rack-loss --sessions $((3000 / shrink)) --watchers $((3000 / shrink))
+  bench rack rack-loss --sessions $((3000 / shrink)) --watchers $((3000 / shrink)) ${RACK_OPTIONS:-}
   await_line 'waiting for the timeout'
   $python "$here/cleaner.py" "$(pid_of server-4)" "$(cut -d, -f4 "$dir/cluster/connect")" "$dir/stop-edge" >"$dir/cleaner.log" 2>&1 & cleaner=$!
   await_bench
@@ -143,6 +144,7 @@ cases() {
 for run; do
   dir=$top/$run rate=10000 seed=$((seed + 1))
   [[ $run != *-fdb ]] || rate=2000
+  rate=${RATE:-$rate}
   mkdir "$dir" || exit
   note "begins, with seed $seed"
   "${run%-*}" "${run#*-}"
