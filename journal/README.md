@@ -7,6 +7,7 @@ is now; an entry describes it as it was on the entry's date. The line under its 
 To find an entry, use one of these pages:
 
 - [Twenty entries to read first](read-first.md) is the place to start.
+- [The goals of 0.6](measurements/the-goals-of-0.6.md) sets each goal of the latest release beside what was measured.
 - [The index](index.md) lists every entry by its folder, with its date and status.
 - [The history](history.md) tells the story of the project, and goes through the entries round by round, with remarks on them.
 

@@ -691,8 +691,13 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [Figures from the earlier manual](measurements/figures-from-the-earlier-manual.md)
 - 2027-01-10 [Four times the machines](measurements/four-times-the-machines.md)
 - 2027-01-10 [Ten minutes at the target rate, and faults at 70% of it](measurements/ten-minutes-at-the-target-rate.md)
+- 2027-01-10 [The closing check of 0.6: upgrades, old formats and installing](measurements/closing-check-upgrades.md)
+- 2027-01-10 [The closing check: the reproductions of earlier bugs](measurements/closing-check-reproductions.md)
+- 2027-01-10 [The figures of release 0.6](measurements/closing-check-figures.md)
+- 2027-01-10 [The goals of 0.6, beside what was measured](measurements/the-goals-of-0.6.md)
 - 2027-01-10 [The main job after the first changes](measurements/the-main-job-after-the-first-changes.md)
 - 2027-01-10 [The main job with one sync and cores of its own](measurements/the-main-job-with-own-cores.md)
+- 2027-01-10 [The promises of 0.6, checked against clients' records](measurements/closing-check-promises.md)
 - 2027-01-10 [What applying costs](measurements/what-applying-costs.md)
 
 ## Experiments
@@ -723,6 +728,8 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-08 [Trying to break the shared receipt, and what came with it](experiments/breaking-the-shared-receipt.md)
 - 2027-01-08 [What new seeds found in 0.4](experiments/what-new-seeds-found-in-0.4.md)
 - 2027-01-09 [Checking the promises before the release of 0.4](experiments/checking-the-promises-of-0.4.md)
+- 2027-01-10 [A newcomer on Kubernetes and in the code](experiments/a-newcomer-on-kubernetes-and-in-the-code.md)
+- 2027-01-10 [Breaking the last changes of 0.6](experiments/breaking-the-last-changes.md)
 - 2027-01-10 [Breaking the one sync and the five voters](experiments/breaking-the-one-sync.md)
 - 2027-01-10 [Breaking the tree commands](experiments/breaking-the-tree-commands.md)
 - 2027-01-10 [Following the new guides](experiments/following-the-new-guides.md)
