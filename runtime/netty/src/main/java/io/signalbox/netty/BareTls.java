@@ -186,5 +186,11 @@ final class BareTls extends ChannelDuplexHandler {
     protected ByteBuf initialValue() {
       return new UnpooledDirectByteBuf(ByteBufAllocator.DEFAULT, BUFFER_BYTES, BUFFER_BYTES);
     }
+
+    /** Its thread ends. */
+    @Override
+    protected void onRemoval(ByteBuf buffer) {
+      buffer.release();
+    }
   }
 }
