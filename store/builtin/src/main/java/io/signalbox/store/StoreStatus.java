@@ -164,7 +164,12 @@ public final class StoreStatus {
     }
     if (!(nodeAt(address).orElse(null) instanceof Integer node)
         || layout().ids().stream().noneMatch(it -> hears(it, node))) {
-      return Optional.empty();
+      // A node that refuses connections is down. Only a quorum can say that a silent one is out.
+      boolean isKnown =
+          layout().electorate().isQuorum(it -> !view.get().isSilent(it))
+              || !(unheard.contains(address) || mayServeUnseen());
+      return Optional.of("too few nodes can be asked from here to tell whether it is needed")
+          .filter(_ -> !isKnown);
     }
     if (health() == Health.UNAVAILABLE) {
       return Optional.of("the store is not serving");

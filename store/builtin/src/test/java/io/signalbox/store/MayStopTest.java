@@ -80,6 +80,33 @@ class MayStopTest {
   }
 
   @Test
+  void onlyAQuorumCanTellThatASilentNodeIsNotNeeded() {
+    Story story = story(Shape.of(3));
+    story.cluster.cut(0);
+    story.letPass(2000);
+    story.cluster.network.cut("operator", SimulatedCluster.host(0));
+    assertThat(story.status().objectionToStopping(SimulatedCluster.address(0))).isEmpty();
+
+    story.cluster.network.heal("operator", SimulatedCluster.host(0));
+    story.cluster.network.cut("operator", SimulatedCluster.host(1));
+    story.cluster.network.cut("operator", SimulatedCluster.host(2));
+    story.write(1);
+
+    assertThat(story.status().objectionToStopping(SimulatedCluster.address(1)).orElseThrow())
+        .contains("too few nodes can be asked");
+  }
+
+  @Test
+  void aDeadNodeOfAStoreThatIsOutMayBeRestarted() {
+    Story story = story(Shape.of(3));
+    story.cluster.losePower(1);
+    story.cluster.losePower(2);
+    story.letPass(2000);
+
+    assertThat(story.status().objectionToStopping(SimulatedCluster.address(1))).isEmpty();
+  }
+
+  @Test
   void theOnlyNodeMayNeverStop() {
     assertThat(ownObjection(story(Shape.of(1)), 0).orElseThrow()).contains("too few nodes");
   }
