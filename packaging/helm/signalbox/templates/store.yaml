@@ -46,9 +46,32 @@ spec:
                 command:
                   - bash
                   - -c
+                  # The kubelet stops the pod however this ends, so a command that fails is run again.
+                  # If it cannot run at all, the node decides, in the seconds that belong to its number.
+                  # Then it also goes if no other founder is in reach, as after an uninstall.
                   - |
-                    SIGNALBOX_JAVA_OPTS=-Xmx128m signalbox pod stop --namespace="$POD_NAMESPACE" --name="$POD_NAME" \
-                      --config=/tmp/signalbox.properties --set="store.address=$POD_HOST:2281" 2>&1 | tee -a /tmp/log
+                    answers() {
+                      timeout 6 bash -c 'exec 3<>"/dev/tcp/$0/7001" && printf "GET $1 HTTP/1.0\r\n\r\n" >&3 &&
+                        read -r _ status _ <&3 && [[ $status == 200 ]]' "$@" 2>/dev/null
+                    }
+                    is_alone() {
+                      for ((other = 0; other < {{ int .Values.store.copies }}; other++)); do
+                        [[ $other != "${POD_NAME##*-}" ]] && answers "${POD_NAME%-*}-$other.${POD_HOST#*.}" /live && return 1
+                      done
+                      return 0
+                    }
+                    while :; do
+                      SECONDS=0
+                      SIGNALBOX_JAVA_OPTS=-Xmx128m signalbox pod stop --namespace="$POD_NAMESPACE" --name="$POD_NAME" \
+                        --config=/tmp/signalbox.properties --set="store.address=$POD_HOST:2281" 2>&1 | tee -a /tmp/log
+                      ((PIPESTATUS[0])) || exit 0
+                      ((failures = SECONDS < 10 ? failures + 1 : 0))
+                      if ((failures > 15)); then
+                        ((EPOCHSECONDS / 5 % 16 == ${POD_NAME##*-} % 8 * 2)) && answers 127.0.0.1 /may-stop && exit 0
+                        is_alone && exit 0
+                      fi
+                      sleep 2
+                    done
           volumeMounts:
             {{- include "signalbox.mounts" . | nindent 12 }}
             - {name: data, mountPath: /var/lib/signalbox}

@@ -62,7 +62,7 @@ public final class PodCommand {
             Stream.concat(Stream.of(self), given.get(Settings.STORE_NODES).stream())
                 .distinct()
                 .toList());
-    new Departure(configuration, self, new StorePod(KubernetesApi.ofThisPod(), namespace, name))
-        .await();
+    StorePod own = new StorePod(KubernetesApi.ofThisPod()::send, namespace, name);
+    new Departure(new ConfiguredStore(configuration), self, own).await();
   }
 }

@@ -1,5 +1,8 @@
 package io.signalbox.cli.pod;
 
+import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.common.Json;
 import java.util.Optional;
@@ -8,13 +11,19 @@ import java.util.Optional;
 final class StorePod {
   private static final int CONFLICT = 409;
 
-  private final KubernetesApi api;
+  private final Api api;
   private final String namespace;
   private final String name;
   private final String set;
   private final int ordinal;
-  private Fate lastFate = Fate.SHUT_DOWN;
+  private Fate lastFate = Fate.REPLACED;
   private boolean isLockedOut;
+  private boolean isOrphaned;
+
+  /** As {@link KubernetesApi#send}. */
+  interface Api {
+    KubernetesApi.Answer send(String method, String path, String json);
+  }
 
   /** Why the kubelet is stopping its container. */
   enum Fate {
@@ -28,7 +37,7 @@ final class StorePod {
     SHUT_DOWN
   }
 
-  StorePod(KubernetesApi api, String namespace, String name) {
+  StorePod(Api api, String namespace, String name) {
     if (!name.matches("[a-z0-9.-]+-[0-9]{1,4}") || !namespace.matches("[a-z0-9-]+")) {
       throw new CommandFailure("%s/%s is no pod of a StatefulSet".formatted(namespace, name));
     }
@@ -39,30 +48,45 @@ final class StorePod {
     this.ordinal = Integer.parseInt(name.substring(set.length() + 1));
   }
 
+  /** The last that the API server has told. Until it has, the pod is taken to be replaced. */
   Fate fate() {
     KubernetesApi.Answer wanted =
-        api.get("/apis/apps/v1/namespaces/%s/statefulsets/%s".formatted(namespace, set));
-    // An uninstall takes the service account and its rights too. But to a pod that has been
-    // waiting,
-    // the same answer may mean that its token has expired.
+        get("/apis/apps/v1/namespaces/%s/statefulsets/%s".formatted(namespace, set));
     isLockedOut = wanted.status() == 401 || wanted.status() == 403;
     if (!isLockedOut) {
-      lastFate = wanted.status() == 404 ? Fate.SHUT_DOWN : fateIn(wanted);
+      lastFate = fateIn(wanted);
     }
     return lastFate;
   }
 
-  /** Whether the API server refused the last question. It then takes no turns. */
+  /**
+   * Whether the API server refused the last question. An uninstall takes the service account and
+   * its rights. But a token may also expire, and an API server that is starting may not know it.
+   */
   boolean isLockedOut() {
     return isLockedOut;
   }
 
+  /** Whether its StatefulSet was deleted without it. That may be made anew, or never. */
+  boolean isOrphaned() {
+    return isOrphaned;
+  }
+
   private Fate fateIn(KubernetesApi.Answer wanted) {
-    int replicas = Integer.parseInt(wanted.orThrow().text("spec", "replicas").orElse("1"));
-    if (replicas == 0 || isBeingDeleted(wanted)) {
+    KubernetesApi.Answer own = pod(name).orThrow();
+    boolean isSetGone = wanted.status() == 404 || isBeingDeleted(wanted.orThrow());
+    // The pods lose their owner before the set loses this finalizer.
+    isOrphaned =
+        isSetGone
+            && (listed(own, "ownerReferences").isEmpty()
+                || listed(wanted, "finalizers").contains(new JsonPrimitive("orphan")));
+    int replicas = Integer.parseInt(wanted.text("spec", "replicas").orElse("1"));
+    if (isSetGone ? !isOrphaned : replicas == 0) {
       return Fate.SHUT_DOWN;
-    } else if (!isBeingDeleted(pod(name).orThrow())) {
+    } else if (!isBeingDeleted(own)) {
       return Fate.CONTAINER_ONLY;
+    } else if (isOrphaned) {
+      return lastFate;
     }
     return ordinal < replicas ? Fate.REPLACED : Fate.SURPLUS;
   }
@@ -72,10 +96,7 @@ final class StorePod {
    * which is changed only if nobody else has changed it, and it ends when its pod is gone.
    */
   Optional<String> takeTurn() {
-    if (isLockedOut) {
-      return Optional.empty();
-    }
-    KubernetesApi.Answer turn = api.get(turnPath()).orThrow();
+    KubernetesApi.Answer turn = get(turnPath()).orThrow();
     String uid = pod(name).orThrow().text("metadata", "uid").orElseThrow();
     String holder = turn.text("data", "pod").orElse("");
     String holdersUid = turn.text("data", "uid").orElse("");
@@ -92,7 +113,7 @@ final class StorePod {
     if (isLockedOut) {
       return;
     }
-    KubernetesApi.Answer turn = api.get(turnPath()).orThrow();
+    KubernetesApi.Answer turn = get(turnPath()).orThrow();
     if (turn.text("data", "pod").equals(Optional.of(name))) {
       var _ = writeTurn(turn, "", "");
     }
@@ -119,7 +140,18 @@ final class StorePod {
   }
 
   private KubernetesApi.Answer pod(String named) {
-    return api.get("/api/v1/namespaces/%s/pods/%s".formatted(namespace, named));
+    return get("/api/v1/namespaces/%s/pods/%s".formatted(namespace, named));
+  }
+
+  private KubernetesApi.Answer get(String path) {
+    return api.send("GET", path, "");
+  }
+
+  private static JsonArray listed(KubernetesApi.Answer object, String field) {
+    return object.body().get("metadata") instanceof JsonObject metadata
+            && metadata.get(field) instanceof JsonArray list
+        ? list
+        : new JsonArray();
   }
 
   private static boolean isBeingDeleted(KubernetesApi.Answer object) {
