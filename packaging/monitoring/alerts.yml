@@ -14,12 +14,12 @@ groups:
           description: "Run 'signalbox status', and read any server's /ready."
 
       - alert: SignalboxNoServerAnswers
-        expr: max by (cluster) (up{job="signalbox-server"}) == 0
+        expr: max by (cluster) (up{job="signalbox-server"} or 0 * up{job="signalbox-store"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "No server of {{ $labels.cluster }} answers Prometheus."
-          description: "Either all are down, or Prometheus is cut off from them."
+          description: "Either all are down or have yet to start, or Prometheus is cut off from them."
 
       - alert: SignalboxNodeDown
         expr: up{job=~"signalbox-(server|store)"} == 0

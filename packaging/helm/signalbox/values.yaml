@@ -43,10 +43,12 @@ server:
   resources:
     requests: {cpu: 2, memory: 4Gi}
     limits: {memory: 4Gi}
+  # One address for clients outside Kubernetes. The guide says why the others use the pods' names.
   service:
     type: ClusterIP
     annotations: {}
   # A Secret with tls.crt, tls.key and ca.crt. With it, clients must use TLS.
+  # The certificate must have the names in their connect string.
   tlsSecret: ""
   # A Secret whose files appear in /etc/signalbox/auth. One must be jaas.conf.
   authSecret: ""

@@ -47,7 +47,8 @@ podManagementPolicy: Parallel
 updateStrategy:
   type: RollingUpdate
   rollingUpdate: {partition: 0}
-minReadySeconds: 5
+# A server's new address takes this long to pass the caches of the name server and of a Java client.
+minReadySeconds: {{ eq (last .) "server" | ternary 60 5 }}
 selector:
   matchLabels:
     {{- include "signalbox.selector" . | nindent 4 }}

@@ -30,6 +30,18 @@ metadata:
     {{- with $labels }}{{ toYaml . | nindent 4 }}{{ end }}
 spec:
   {{- .Files.Get "files/alerts.yml" | nindent 2 }}
+    {{- if and .Values.monitoring.podMonitor .Values.server.replicas }}
+    # A pod without an address is no target, so only the chart knows that there should be some.
+    - name: signalbox-pods
+      rules:
+        - alert: SignalboxNoServerAnswers
+          expr: absent(up{cluster="{{ .Release.Namespace }}/{{ include "signalbox.name" . }}"})
+          for: 1m
+          labels: {severity: critical}
+          annotations:
+            summary: "No pod of {{ .Release.Namespace }}/{{ include "signalbox.name" . }} runs."
+            description: "'kubectl describe pod' tells why they are not scheduled."
+    {{- end }}
 {{- end }}
 {{- if .Values.monitoring.dashboard }}
 ---

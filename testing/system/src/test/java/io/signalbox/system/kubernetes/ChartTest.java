@@ -14,6 +14,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,6 +78,44 @@ class ChartTest {
     }
 
     assertThat(TlsFiles.read(directory).mayServe()).isTrue();
+  }
+
+  @Test
+  void itsNotesGiveClientsEveryServersName() throws IOException {
+    String notes = helm("install", "signalbox", "--dry-run=client", "--namespace=zk").orThrow();
+
+    assertThat(notes.substring(notes.indexOf("NOTES:")))
+        .contains(
+            IntStream.range(0, 3)
+                .mapToObj(
+                    "signalbox-server-%d.signalbox-server.zk.svc.cluster.local:2181"::formatted)
+                .collect(Collectors.joining(",")));
+  }
+
+  @Test
+  void anAlertKnowsThatItsPodsShouldRun() throws IOException {
+    assertThat(render(EVERYTHING)).contains("absent(up{cluster=\"default/signalbox\"})");
+  }
+
+  /** The command is a stand-in, which crashes twice before it lets the pod go. */
+  @Test
+  void aHookThatCrashesIsRunAgain() throws IOException {
+    String hook =
+        store()
+            .lines()
+            .dropWhile(it -> !it.contains("preStop:"))
+            .dropWhile(it -> !it.strip().equals("- |"))
+            .skip(1)
+            .takeWhile(it -> !it.contains("volumeMounts:"))
+            .collect(Collectors.joining("\n"))
+            .replace("/tmp/log", "log");
+    String command = "signalbox() { echo run >>runs; (($(wc -l <runs) > 2)) || exit 70; }\n";
+
+    Launcher.finish(
+            new ProcessBuilder("bash", "-c", command + hook).directory(directory.toFile()).start())
+        .orThrow();
+
+    assertThat(Files.readAllLines(directory.resolve("runs"))).hasSize(3);
   }
 
   @Test
