@@ -41,6 +41,37 @@ public enum ErrorCode {
     return code;
   }
 
+  /**
+   * The nearest for a library that knows only the errors of ZooKeeper 3.4. The two that answer only
+   * newer requests stay, since a library that makes those knows them. Each new error must be
+   * listed.
+   */
+  public ErrorCode older() {
+    return switch (this) {
+      case LOGIN_REQUIRED -> NO_AUTH;
+      case QUOTA_EXCEEDED -> SYSTEM_ERROR;
+      case NO_WATCHER, RECONFIG_DISABLED -> this;
+      case OK,
+          SYSTEM_ERROR,
+          RUNTIME_INCONSISTENCY,
+          CONNECTION_LOSS,
+          MARSHALLING_ERROR,
+          UNIMPLEMENTED,
+          OPERATION_TIMEOUT,
+          BAD_ARGUMENTS,
+          NO_NODE,
+          NO_AUTH,
+          BAD_VERSION,
+          NO_CHILDREN_FOR_EPHEMERALS,
+          NODE_EXISTS,
+          NOT_EMPTY,
+          SESSION_EXPIRED,
+          INVALID_ACL,
+          AUTH_FAILED ->
+          this;
+    };
+  }
+
   public static ErrorCode ofCode(int code) {
     for (ErrorCode error : values()) {
       if (error.code == code) {

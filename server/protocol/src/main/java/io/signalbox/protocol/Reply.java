@@ -149,12 +149,14 @@ public record Reply(ErrorCode error, byte[] body, int[] statOffsets) {
     return false;
   }
 
-  /** This answer to a multi that failed, with one error of its steps in place of another. */
-  public Reply withStepsError(ErrorCode replaced, ErrorCode by) {
+  /**
+   * This answer to a multi that failed, with its steps' {@linkplain ErrorCode#older older} errors.
+   */
+  public Reply withOlderErrors() {
     ByteBuffer steps = ByteBuffer.allocate(body.length);
     while (steps.remaining() > STEP_HEADER_BYTES) {
       int code = ByteBuffer.wrap(body).getInt(steps.position() + STEP_HEADER_BYTES);
-      putFailedStep(steps, code == replaced.code() ? by : ErrorCode.ofCode(code));
+      putFailedStep(steps, ErrorCode.ofCode(code).older());
     }
     return new Reply(error, endMulti(steps), NO_STATS);
   }

@@ -123,6 +123,19 @@ class QuotaTest {
   }
 
   @Test
+  void clickHouseGetsAnErrorThatItKnows() {
+    setQuota("count=-1,bytes=-1=;countHardLimit=1");
+    Client clickHouse = new Client(rig, 10_000);
+    clickHouse.allowsReadOnly = true;
+    clickHouse.connect(0);
+    clickHouse.must(Client.get("/keeper/feature_flags", false));
+
+    assertThat(clickHouse.call(create("/q/a", PERSISTENT)).error().code()).isEqualTo(-1);
+    assertThat(clickHouse.call(multi(set("/q", ""), create("/q/a", PERSISTENT))).stepErrors())
+        .containsExactly(0, -1);
+  }
+
+  @Test
   void eachRefusalIsCountedAndNodeJsGetsAnErrorThatItKnows() {
     setQuota("count=-1,bytes=-1=;countHardLimit=1");
     Client node = new Client(rig, 10_000);

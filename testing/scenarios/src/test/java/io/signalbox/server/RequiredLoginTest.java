@@ -9,6 +9,7 @@ import io.signalbox.server.auth.Secrets;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +18,9 @@ import java.util.stream.Stream;
 import org.apache.zookeeper.proto.GetSASLRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server with auth.require-login serves nothing before a login, and all as ever after it. */
 class RequiredLoginTest {
@@ -116,6 +119,99 @@ class RequiredLoginTest {
 
     assertThat(stranger.call(Client.get("/", false)).error()).isEqualTo(ErrorCode.LOGIN_REQUIRED);
     member.must(Client.get("/", false));
+  }
+
+  @Test
+  void aStrangerThatListsNoWatchesHearsNothingAndIsOwedAllOnceItLogsIn() {
+    Client writer = member();
+    Client watcher = shortHandshake();
+    watcher.must(LOGIN, Client.addWatch("/", true));
+    watcher.cut();
+    List<String> owed = new ArrayList<>();
+    for (int second = 0; second < 40; second++) {
+      if (!watcher.isConnected()) {
+        watcher.connect(0);
+      }
+      writer.make("/" + second);
+      owed.add("CREATED /" + second);
+      watcher.ping();
+      rig.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(watcher.events()).isEmpty();
+
+    watcher.connect(0);
+    watcher.must(LOGIN, watcher.setPersistentWatches(List.of(), List.of("/")));
+    watcher.must(Client.get("/", false));
+    assertThat(watcher.events()).isEqualTo(owed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"logs in", "is let in again", "closes"})
+  void aReloadHoldsAStrangersEventsAtOnce(String then) {
+    Client writer = member();
+    reload(false);
+    Client stranger = rig.connect(0);
+    stranger.must(Client.addWatch("/", true));
+    reload(true);
+    writer.make("/a", "/b");
+    rig.runFor(Duration.ofSeconds(2));
+    assertThat(stranger.events()).isEmpty();
+
+    switch (then) {
+      case "logs in" -> stranger.must(LOGIN);
+      case "closes" -> stranger.must(Client.close());
+      default -> reload(false);
+    }
+    rig.runFor(Duration.ofMillis(100));
+    assertThat(stranger.events())
+        .isEqualTo(then.equals("closes") ? List.of() : List.of("CREATED /a", "CREATED /b"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 1500", "20000, 0"})
+  void aLoginBehindWaitingCallsCountsForThemAsNodeNeeds(int calls, int millisLate) {
+    Client writer = member();
+    Client node = shortHandshake();
+    node.must(Client.auth("digest", "super:test"), Client.get("/", true));
+    node.cut();
+    writer.must(Client.set("/", "changed"));
+    node.connect(0);
+
+    var sent = Stream.generate(() -> node.send(Client.exists("/", false))).limit(calls).toList();
+    rig.runFor(Duration.ofMillis(millisLate));
+    node.must(
+        Client.auth("digest", "super:test"), node.setWatches(List.of("/"), List.of(), List.of()));
+
+    assertThat(sent).allMatch(xid -> node.reply(xid).error() == ErrorCode.OK);
+    assertThat(node.transcript()).containsSubsequence("DATA_CHANGED /", "reply " + sent.getFirst());
+  }
+
+  @ParameterizedTest
+  @MethodSource("requests")
+  void nodeIsRefusedWithAnErrorThatItKnowsAndKeepsItsZxid(Op request) {
+    Client node = shortHandshake();
+    node.must(LOGIN, Client.get("/", false));
+    long seen = node.lastZxid;
+    node.connect(0);
+    Duration asked = rig.now();
+
+    int xid = node.send(request);
+    node.send(Client.auth("digest", "super:wrong"));
+
+    Client.Frame reply = node.reply(xid);
+    assertThat(
+            request.code() == OpCode.MULTI ? reply.stepErrors().getFirst() : reply.error().code())
+        .isEqualTo(ErrorCode.NO_AUTH.code());
+    assertThat(reply.zxid()).isEqualTo(seen);
+    assertThat(rig.now().minus(asked)).isLessThan(Duration.ofSeconds(3));
+    rig.await(() -> !node.isConnected());
+  }
+
+  private Client shortHandshake() {
+    Client client = new Client(rig, 10_000);
+    client.likeGo = true;
+    client.connect(0);
+    return client;
   }
 
   private void reload(boolean requiresLogin) {

@@ -131,6 +131,11 @@ public final class ClientTraits {
     return has(SHORT_HANDSHAKE);
   }
 
+  /** Whether it may send its login behind the calls that it made while away, as Node.js does. */
+  public boolean mayLogInLate() {
+    return has(SHORT_HANDSHAKE);
+  }
+
   /** Whether the client of this piece sends its whole list ahead of all else, as Java and C do. */
   public static boolean isListedFirst(Call piece) {
     return piece.xid() == XID_OF_A_LIST;
@@ -249,11 +254,11 @@ public final class ClientTraits {
 
   /**
    * The reply in a form that ends no library's process or session, and that none takes for a
-   * success. Node.js throws at an error for which it has no name. Go has a name for neither.
+   * success. Node.js throws at an error for which it has no name, and ClickHouse's query hangs.
    */
   public Reply adapt(Request request, Reply reply) {
-    if (reply.error() == ErrorCode.QUOTA_EXCEEDED && has(SHORT_HANDSHAKE)) {
-      return adapt(request, Reply.refusal(ErrorCode.SYSTEM_ERROR));
+    if (!reply.isOk() && lacksNewErrors() && reply.error().older() != reply.error()) {
+      return adapt(request, Reply.refusal(reply.error().older()));
     }
     return request instanceof Request.Multi multi && reply.isFailedMulti()
         ? adaptFailure(multi, reply)
@@ -274,9 +279,11 @@ public final class ClientTraits {
     } else if (mayBeKazoo && reply.refuses(multi, ErrorCode.SYSTEM_ERROR)) {
       return reply.headedBy(ErrorCode.SYSTEM_ERROR);
     }
-    return has(SHORT_HANDSHAKE)
-        ? reply.withStepsError(ErrorCode.QUOTA_EXCEEDED, ErrorCode.SYSTEM_ERROR)
-        : reply;
+    return lacksNewErrors() ? reply.withOlderErrors() : reply;
+  }
+
+  private boolean lacksNewErrors() {
+    return has(SHORT_HANDSHAKE) || takesServerForKeeper();
   }
 
   private boolean mayBeNode() {

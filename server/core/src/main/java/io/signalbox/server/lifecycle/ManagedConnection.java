@@ -256,7 +256,9 @@ final class ManagedConnection extends Connection implements ConnectionState.Fact
     Runnable answer =
         () -> {
           if (isOpen()) {
-            watcher().deliver(version);
+            if (!lacksLogin()) {
+              watcher().deliver(version);
+            }
             replyToOldest(version, Reply.EMPTY, nowNanos());
             sendWithoutLease(nowNanos());
             end(Ending.ALL_SENT);

@@ -176,6 +176,12 @@ public abstract class Connection extends CallTimer
       if (limiter() instanceof Limiter limiter) {
         limiter.noteFrame(bytes, offset, length);
       }
+      if (opCode == OpCode.AUTH && traits.mayLogInLate() && lacksLogin() && !hasJustOneCall()) {
+        Call.decode(ByteBuffer.wrap(bytes, offset, length).slice())
+            .map(Call::request)
+            .filter(Request.Auth.class::isInstance)
+            .ifPresent(auth -> foresee((Request.Auth) auth));
+      }
     }
   }
 
@@ -375,10 +381,12 @@ public abstract class Connection extends CallTimer
                   end(Ending.TIMED_OUT);
                 }
               });
+    } else if (isHeldFor(Hold.MISSING_LOGIN)) {
+      flush();
     }
   }
 
-  final boolean lacksLogin() {
+  protected final boolean lacksLogin() {
     if (isHeldFor(Hold.MISSING_LOGIN) && !login().isMissing()) {
       release(Hold.MISSING_LOGIN);
     }

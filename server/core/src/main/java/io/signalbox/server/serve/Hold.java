@@ -11,7 +11,7 @@ public enum Hold {
   WATCHER(1 << 1),
   /** A login is being checked. */
   LOGIN(1 << 2),
-  /** A login is required, and all that its client may do until then is to log in or to close. */
+  /** A login is required. Until then its client gets no event, and may only log in or close. */
   MISSING_LOGIN(1 << 8),
   /** A listing might show a new session a lock's node that its client left in an earlier one. */
   ABANDONED_PLACES(1 << 3),

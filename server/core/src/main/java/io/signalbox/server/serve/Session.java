@@ -45,6 +45,9 @@ public final class Session extends StepQueue implements CallHandler {
   /** Only a small request overlaps, which needs no share of the loop's room for work. */
   static final int MAX_OVERLAPPING_BYTES = 16 * 1024;
 
+  /** A login that follows its client's calls is sent with them, so it comes before such a lull. */
+  private static final long LULL_WITHOUT_A_LOGIN_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final long id;
   private final long epoch;
   private long sequence;
@@ -56,6 +59,10 @@ public final class Session extends StepQueue implements CallHandler {
   private int bigReceipts;
 
   private long attachedVersion;
+
+  /** Whether a timer will end the wait of a stranger's call. */
+  private boolean isTimingStranger;
+
   private final Router router;
 
   private final Watcher watcher;
@@ -111,8 +118,12 @@ public final class Session extends StepQueue implements CallHandler {
     router.prefetcher().noteAnswered(id, request, reply, cursor());
   }
 
+  /**
+   * Whether its watcher may have a turn. A stranger's has none, so its events wait unspent, and its
+   * logs stay, until it has logged in here or on a later connection.
+   */
   boolean isReady() {
-    return connection.isReady() && !connection.isHeldFor(Hold.LOGIN);
+    return connection.isReady() && !connection.isHeldFor(Hold.LOGIN) && !connection.lacksLogin();
   }
 
   @Override
@@ -158,7 +169,9 @@ public final class Session extends StepQueue implements CallHandler {
     if (isWatcherBusy()) {
       if (watcher.advance()) {
         proveWhileRestoring();
-        return true;
+        if (!watcher.isIdle() || !connection.lacksLogin()) {
+          return true;
+        }
       } else if (!watcher.isBusy()) {
         connection.release(Hold.WATCHER);
       }
@@ -166,19 +179,40 @@ public final class Session extends StepQueue implements CallHandler {
     return connection.isHeldFor(Hold.LOGIN) || (connection.lacksLogin() && holdsStranger());
   }
 
-  /**
-   * The refusal has no zxid, which would make its client pass over events once it has logged in.
-   */
   private boolean holdsStranger() {
     if (isIdle() && connection.nextCall() instanceof Call call && connection.isReady()) {
       if (call.request() instanceof Request.Proof || call.request() instanceof Request.Close) {
         serveOther(call);
-      } else {
+      } else if (!awaitsLateLogin()) {
         context.meters().counter("signalbox.auth.failed").increment();
-        connection.answer(0, Reply.refusal(ErrorCode.LOGIN_REQUIRED));
+        // A newer zxid would make its client pass over events, and Node.js takes even a zero.
+        connection.answer(watcher.knownZxid(), Reply.refusal(ErrorCode.LOGIN_REQUIRED));
         connection.end(Ending.FATAL_REPLY);
         connection.flush();
       }
+    }
+    return true;
+  }
+
+  /** Whether the oldest call waits, because a login that counts for it may be on its way. */
+  private boolean awaitsLateLogin() {
+    long untilNanos =
+        Math.min(
+            connection.heardNanos() + LULL_WITHOUT_A_LOGIN_NANOS,
+            connection.oldestArrivalNanos() + lease.timeoutNanos() / 2);
+    if (!connection.traits().mayLogInLate() || untilNanos <= connection.nowNanos()) {
+      return false;
+    }
+    if (!isTimingStranger) {
+      isTimingStranger = true;
+      context
+          .loop()
+          .schedule(
+              Duration.ofNanos(untilNanos - connection.nowNanos()),
+              () -> {
+                isTimingStranger = false;
+                connection.flush();
+              });
     }
     return true;
   }
@@ -367,7 +401,8 @@ public final class Session extends StepQueue implements CallHandler {
   /** A client sends no ping until it has logged in, so its lease would not last out that wait. */
   private void proveWhileRestoring() {
     if (watcher.isRestoring()
-        && isReady()
+        && connection.isReady()
+        && !connection.isHeldFor(Hold.LOGIN)
         && connection.nextCall() instanceof Call call
         && call.request() instanceof Request.Proof proof) {
       prove(proof, connection::flush);

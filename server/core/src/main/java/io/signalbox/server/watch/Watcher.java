@@ -257,7 +257,8 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
     return isIdle() ? isUntold : heldUp == null;
   }
 
-  private boolean isIdle() {
+  /** Whether neither it nor its session is in a step. */
+  public boolean isIdle() {
     return step == Step.NONE && client.isIdle();
   }
 
@@ -335,6 +336,11 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
   public void noteLogin() {
     watches.retryWithheld();
     client.noteBusy();
+  }
+
+  /** See {@link SessionWatches#knownZxid}. */
+  public long knownZxid() {
+    return watches.knownZxid();
   }
 
   public HeldWatches held() {
