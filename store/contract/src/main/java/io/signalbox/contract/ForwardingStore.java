@@ -78,6 +78,11 @@ public abstract class ForwardingStore implements Store {
   }
 
   @Override
+  public boolean hasDearReads() {
+    return store.hasDearReads();
+  }
+
+  @Override
   public boolean hasUnreadableKeys() {
     return store.hasUnreadableKeys();
   }

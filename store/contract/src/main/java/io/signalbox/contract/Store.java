@@ -113,6 +113,14 @@ public interface Store {
     return false;
   }
 
+  /**
+   * If so, it answers only thousands of queries a second, in one line, and turns none away. The
+   * caller must then bound those under way, or its urgent ones wait behind the rest.
+   */
+  default boolean hasDearReads() {
+    return false;
+  }
+
   /** How this store writes versionstamps into keys and values. */
   VersionstampFormat versionstamps();
 

@@ -37,12 +37,19 @@ final class BatchKnobs {
 
   /** Whether the status shows the processes that now make the batches, and all of them are safe. */
   static boolean boundEveryProxy(JsonObject processes) {
-    List<JsonObject> proxies =
-        processes.asMap().values().stream()
-            .map(JsonElement::getAsJsonObject)
-            .filter(process -> StatusMonitor.roles("commit_proxy", process).findAny().isPresent())
-            .toList();
+    List<JsonObject> proxies = proxiesAmong(processes);
     return !proxies.isEmpty() && proxies.stream().allMatch(it -> it.has(COMMAND) && isBounded(it));
+  }
+
+  static boolean showUnboundedProxy(JsonObject processes) {
+    return proxiesAmong(processes).stream().anyMatch(it -> it.has(COMMAND) && !isBounded(it));
+  }
+
+  private static List<JsonObject> proxiesAmong(JsonObject processes) {
+    return processes.asMap().values().stream()
+        .map(JsonElement::getAsJsonObject)
+        .filter(process -> StatusMonitor.roles("commit_proxy", process).findAny().isPresent())
+        .toList();
   }
 
   private static boolean isBounded(JsonObject process) {

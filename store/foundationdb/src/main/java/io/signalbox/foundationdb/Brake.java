@@ -19,9 +19,13 @@ final class Brake {
     this.context = context;
   }
 
+  /** Only a client's set has counts. What else is essential keeps sessions alive, or ends them. */
+  static boolean isUrgent(Transaction transaction) {
+    return transaction.essential() && !transaction.hasCounts();
+  }
+
   void admit(Transaction transaction, Runnable admitted, Runnable refused) {
-    // Only a client's set has counts. What else is essential keeps sessions alive, or ends them.
-    if (!transaction.essential() || transaction.hasCounts()) {
+    if (!isUrgent(transaction)) {
       bytes += Transaction.sizeBytes(List.of(), List.of(), transaction.mutations());
     }
     if (bytes < BYTES_A_VERSION) {

@@ -10,6 +10,7 @@ import io.signalbox.contract.Range;
 import io.signalbox.contract.Transaction;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -22,6 +23,7 @@ final class FdbCommit {
   private final Prefix prefix;
   private final FreshVersions versions;
   private final FreshVersions checkedVersions;
+  private final SoloCommits solos;
   private final Transaction transaction;
   private final Consumer<Outcome> done;
 
@@ -31,18 +33,24 @@ final class FdbCommit {
    */
   private boolean sweeping;
 
+  /** If that is not enough, these become coarser. */
+  private ReadConflicts conflicts;
+
   FdbCommit(
       Context context,
       FreshVersions versions,
       FreshVersions checkedVersions,
+      SoloCommits solos,
       Transaction transaction,
       Consumer<Outcome> done) {
     this.context = context;
     this.prefix = context.prefix();
     this.versions = versions;
     this.checkedVersions = checkedVersions;
+    this.solos = solos;
     this.transaction = transaction;
     this.done = done;
+    this.conflicts = ReadConflicts.of(transaction);
   }
 
   void run(Brake brake) {
@@ -65,17 +73,34 @@ final class FdbCommit {
   }
 
   private void send(long readVersion) {
+    if (mayShareBatch(readVersion)) {
+      send(readVersion, () -> {});
+    } else {
+      solos.await(
+          Brake.isUrgent(transaction) || transaction.isBlind(),
+          new SoloCommits.Commit(
+              () -> mayShareBatch(readVersion),
+              () -> send(readVersion, solos::leave),
+              () -> done.accept(Outcome.Aborted.REFUSED)));
+    }
+  }
+
+  private boolean mayShareBatch(long readVersion) {
+    return context.status().areBatchesBounded(context.mapping().versionOf(readVersion));
+  }
+
+  private void send(long readVersion, Runnable answered) {
     com.apple.foundationdb.Transaction sent = context.beginAt(readVersion);
-    if (!context.status().areBatchesBounded(context.mapping().versionOf(readVersion))) {
+    if (!mayShareBatch(readVersion)) {
       // That makes the cluster far slower, but a place too late in a batch could not be taken back.
       sent.options().getOptionConsumer().setOption(FIRST_IN_BATCH, null);
     }
     // It was checked with the reads that this rests on, or else with its fresh version.
     sent.addReadConflictKey(prefix.header());
-    for (Key key : transaction.readKeys()) {
+    for (Key key : conflicts.keys()) {
       sent.addReadConflictKey(prefix.wrap(key));
     }
-    for (Range range : transaction.readRanges()) {
+    for (Range range : conflicts.ranges()) {
       sent.addReadConflictRange(prefix.wrap(range.begin()), prefix.wrap(range.end()));
     }
     if (sweeping) {
@@ -93,6 +118,7 @@ final class FdbCommit {
         sent.commit().thenCompose(_ -> versionstamp),
         spelling -> {
           sent.close();
+          answered.run();
           VersionstampMapping mapping = context.mapping();
           long firstVersionstamp = mapping.firstVersionstamp(spelling);
           long version = mapping.through(mapping.versionOf(firstVersionstamp));
@@ -101,13 +127,24 @@ final class FdbCommit {
         },
         error -> {
           sent.close();
-          if (error.getCode() == Errors.TOO_LARGE && !sweeping) {
-            sweeping = true;
+          answered.run();
+          if (error.getCode() == Errors.TOO_LARGE && shrink()) {
             send(readVersion);
           } else {
             fail(error);
           }
         });
+  }
+
+  /** Tells whether it can be made smaller. */
+  private boolean shrink() {
+    if (!sweeping) {
+      sweeping = true;
+      return true;
+    }
+    Optional<ReadConflicts> coarser = conflicts.coarser();
+    conflicts = coarser.orElse(conflicts);
+    return coarser.isPresent();
   }
 
   private void fail(FDBException error) {

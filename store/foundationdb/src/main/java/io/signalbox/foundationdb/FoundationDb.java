@@ -69,6 +69,11 @@ public final class FoundationDb implements AutoCloseable {
     return new FoundationDbStore(contextOf(loop));
   }
 
+  /** The same, for a loop that relies on the tails of another of these handles. */
+  public Store newStore(Loop loop, Store tailing) {
+    return new FoundationDbStore(contextOf(loop), (FoundationDbStore) tailing);
+  }
+
   /** A key of another user of the cluster, beside whom zxids cannot be raised. It blocks. */
   public Optional<String> keyOfNeighbour() {
     try {

@@ -85,6 +85,27 @@ class StatusMonitorTest {
     assertThat(monitor.areBatchesBounded(VERSION - RECOVERY)).isFalse();
   }
 
+  @Test
+  void oneStatusIsGoodUntilTheNextRecoveryHoweverLateTheNextIs() {
+    monitor.note(VERSION, json("{processes: {p: {%s, command_line: 'x'}}}".formatted(PROXY)));
+
+    for (long version = VERSION; version <= 2 * VERSION; version += RECOVERY / 10) {
+      assertThat(monitor.areBatchesBounded(version)).isTrue();
+    }
+    assertThat(monitor.areBatchesBounded(2 * VERSION + RECOVERY)).isFalse();
+    assertThat(monitor.areBatchesBounded(2 * VERSION + RECOVERY + 1)).isFalse();
+  }
+
+  @Test
+  void aStatusThatShowsAnUnsafeProxyEndsTheTrust() {
+    String status = "{processes: {p: {%s, command_line: 'x %s'}}}";
+    monitor.note(VERSION, json(status.formatted(PROXY, "")));
+    String raised = "--knob_commit_transaction_batch_bytes_max=1000000";
+    monitor.note(VERSION + 1, json(status.formatted(PROXY, raised)));
+
+    assertThat(monitor.areBatchesBounded(VERSION + 2)).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

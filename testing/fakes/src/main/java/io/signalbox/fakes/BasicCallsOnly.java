@@ -52,6 +52,11 @@ public final class BasicCallsOnly extends DerivedStore {
   }
 
   @Override
+  public boolean hasDearReads() {
+    return store.hasDearReads();
+  }
+
+  @Override
   public VersionstampFormat versionstamps() {
     return store.versionstamps();
   }

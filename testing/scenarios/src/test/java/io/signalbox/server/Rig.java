@@ -57,6 +57,7 @@ final class Rig {
   private final ServerSettings settings;
   private final List<Node> servers = new ArrayList<>();
   private boolean hasBasicCallsOnly;
+  private DearReads dearReads;
 
   /** A server's process. Its expirer is a process apart, so that a test can stop either. */
   record Node(
@@ -144,6 +145,12 @@ final class Rig {
     hasBasicCallsOnly = true;
     startServers(count);
     return this;
+  }
+
+  /** The same, with reads that wait in that line. */
+  Rig withServersOn(DearReads line, int count) {
+    dearReads = line;
+    return withServersOnBasicCalls(count);
   }
 
   private void startServers(int count) {
@@ -257,6 +264,7 @@ final class Rig {
           handles.add(store.connect(loop));
           Store handle =
               timedStore == null ? handles.getLast() : timedStore.newClient().handle(loop);
+          handle = dearReads == null ? handle : dearReads.handle(loop, handle);
           return new Server.LoopContext(
               loop,
               hasBasicCallsOnly ? new BasicCallsOnly(loop, handle) : handle,

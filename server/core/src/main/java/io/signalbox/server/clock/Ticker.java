@@ -1,6 +1,7 @@
 package io.signalbox.server.clock;
 
 import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Store;
 import io.signalbox.contract.derived.Hedging;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.cluster.StoreProbe;
@@ -61,6 +62,7 @@ public final class Ticker {
       boolean mostlyWorks) {}
 
   private final StoreContext context;
+  private final Store store;
   private final RandomGenerator random;
   private final Consumer<TransactionBuilder> payload;
   private final Consumer<Confirmed> listener;
@@ -79,6 +81,7 @@ public final class Ticker {
       Consumer<TransactionBuilder> payload,
       Consumer<Confirmed> listener) {
     this.context = context;
+    this.store = context.unpacedStore();
     this.random = random;
     this.payload = payload;
     this.listener = listener;
@@ -105,7 +108,8 @@ public final class Ticker {
     boolean isOvertaken = false;
     for (Tick tick : underWay.reversed()) {
       if (tick.seen != null) {
-        isOvertaken = true;
+        // Dear reads are overtaken when there are too many, and copies would add to them.
+        isOvertaken = !store.hasDearReads();
       } else if (hedging.isLossy() || ((isOvertaken || tick.metFailure) && !tick.wasHedged)) {
         tick.wasHedged = true;
         tick.call.hedge(0);
@@ -172,12 +176,12 @@ public final class Ticker {
       Consumer<Optional<Seen>> noted = result -> noteOutcome(result.isEmpty());
       Attempt attempt = new Attempt(!wasSent, context.loop().nowNanos(), noted.andThen(done));
       wasSent = true;
-      context.store().commit(builder.toTransaction(0, 1), outcome -> onOutcome(attempt, outcome));
+      store.commit(builder.toTransaction(0, 1), outcome -> onOutcome(attempt, outcome));
     }
 
     private void onOutcome(Attempt attempt, Outcome outcome) {
       if (outcome instanceof Outcome.Committed committed) {
-        read(attempt, new ReadView(context.store(), context.tables(), committed.version()));
+        read(attempt, new ReadView(store, context.tables(), committed.version()));
       } else {
         attempt.fail();
       }

@@ -107,7 +107,10 @@ public final class Timekeeper {
     this.transfers = new TransferMonitor(context, clock, ownWallClock);
     this.expirer =
         new SessionExpirer(
-            context, clock, new NodeReaper(context, clock, longClock, wallClock), random);
+            context.forCleanups(),
+            clock,
+            new NodeReaper(context, clock, longClock, wallClock),
+            random);
     this.tickedNanos = context.loop().nowNanos();
   }
 

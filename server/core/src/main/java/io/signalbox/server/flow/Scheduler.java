@@ -39,12 +39,23 @@ public final class Scheduler {
   /** That leaves room for some thirty writes. */
   private static final long LEAST_HEAP_BYTES = 32 << 20;
 
+  /** Over dear reads, rooms begin at this part of their size, and may shrink to that. */
+  private static final int DEAR_DIVISOR = 16;
+
+  /** There a lane has a piece under way for so many queries of a {@link ReadWindow}. */
+  private static final int QUERIES_A_PIECE = 4;
+
+  private static final int LEAST_PIECES = 16;
+
   private record Client(Lane lane, String name) {}
 
   private final Loop loop;
   private final CommitTime commitTime;
   private final long budgetBytes;
   private final AdmissionWindow deadline;
+  private final boolean hasDearReads;
+  private final ReadWindow ordinaryQueries;
+  private final ReadWindow urgentQueries;
   final AdaptiveWindow reads;
   final AdaptiveWindow writes;
   final AdaptiveWindow readPipelines;
@@ -71,7 +82,21 @@ public final class Scheduler {
   /** For a loop whose part of the heap has so many bytes. */
   public Scheduler(
       Loop loop, InstantSource wallClock, CommitTime commitTime, long budgetBytes, long heapBytes) {
+    this(loop, wallClock, commitTime, budgetBytes, heapBytes, false);
+  }
+
+  /** For a store that may {@linkplain io.signalbox.contract.Store#hasDearReads have dear reads}. */
+  public Scheduler(
+      Loop loop,
+      InstantSource wallClock,
+      CommitTime commitTime,
+      long budgetBytes,
+      long heapBytes,
+      boolean hasDearReads) {
     this.loop = loop;
+    this.hasDearReads = hasDearReads;
+    this.ordinaryQueries = new ReadWindow(ReadWindow.ORDINARY_WAIT, loop.nowNanos());
+    this.urgentQueries = new ReadWindow(ReadWindow.URGENT_WAIT, loop.nowNanos());
     this.commitTime = commitTime;
     this.budgetBytes =
         Math.max(MIN_BUDGET_BYTES, Math.min(budgetBytes, heapBytes / BUDGET_DIVISOR));
@@ -81,19 +106,20 @@ public final class Scheduler {
     long unit =
         (Math.clamp(heapBytes, LEAST_HEAP_BYTES, HEAP_BYTES_FOR_FULL_ROOMS) << 20)
             / HEAP_BYTES_FOR_FULL_ROOMS;
+    long first = hasDearReads ? Math.min(unit, (1 << 20) / DEAR_DIVISOR) : unit;
     this.reads =
         new AdaptiveWindow(
-            loop, wallClock, 0, new Sizes(2 * unit, 2 * unit, 2 * unit), null, () -> usualNanos);
+            loop, wallClock, 0, new Sizes(2 * first, 2 * unit, 2 * unit), null, () -> usualNanos);
     this.writes =
         new AdaptiveWindow(
-            loop, wallClock, 1, new Sizes(8 * unit, 8 * unit, 64 * unit), null, () -> usualNanos);
+            loop, wallClock, 1, new Sizes(8 * first, 8 * unit, 64 * unit), null, () -> usualNanos);
     // A read is one of a write's two trips.
     this.readPipelines =
         new AdaptiveWindow(
-            loop, wallClock, 2, new Sizes(unit, unit, unit), reads, () -> usualNanos / 2);
+            loop, wallClock, 2, new Sizes(first, unit, unit), reads, () -> usualNanos / 2);
     this.writePipelines =
         new AdaptiveWindow(
-            loop, wallClock, 3, new Sizes(unit, 4 * unit, 4 * unit), writes, () -> usualNanos);
+            loop, wallClock, 3, new Sizes(first, 4 * unit, 4 * unit), writes, () -> usualNanos);
     this.bulk = new AdmissionWindow(loop, Long.MAX_VALUE);
   }
 
@@ -151,6 +177,16 @@ public final class Scheduler {
     bulk.enter(loan.bytes());
     loan.begin();
     return loan;
+  }
+
+  /** It matters only over dear reads. Handshakes and cleanups are urgent. */
+  public ReadWindow queries(boolean areUrgent) {
+    return areUrgent ? urgentQueries : ordinaryQueries;
+  }
+
+  /** If so, new work should not take a version with it, which would age while it waits. */
+  public boolean hasWaitingQueries() {
+    return ordinaryQueries.hasWaiting() || urgentQueries.hasWaiting();
   }
 
   /** What the lanes take their shares of. */
@@ -233,11 +269,23 @@ public final class Scheduler {
       turn.noteInShare();
     }
 
+    /** A piece may follow its first few queries with a hundred, which its version must outlast. */
+    private boolean hasQueriesForAnother() {
+      int queries = Math.max(ordinaryQueries.size(), urgentQueries.size());
+      if (!hasDearReads || takenTurns < Math.max(LEAST_PIECES, queries / QUERIES_A_PIECE)) {
+        return true;
+      }
+      ordinaryQueries.noteHeldBack();
+      urgentQueries.noteHeldBack();
+      return false;
+    }
+
     /** A turn waits for half of the share at most, or it would wait for all that is under way. */
     private void admit() {
       while (waiting.peek() instanceof Turn turn
           && (!turn.isWanted()
-              || takenBytes + Math.min(turn.bytes(), shareBytes / 2) <= shareBytes)) {
+              || (takenBytes + Math.min(turn.bytes(), shareBytes / 2) <= shareBytes
+                  && hasQueriesForAnother()))) {
         if (waiting.remove().isWanted()) {
           take(turn);
           room.await(turn, room.dueAfter(due));

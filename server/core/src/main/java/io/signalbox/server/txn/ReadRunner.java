@@ -122,7 +122,8 @@ public final class ReadRunner {
   private void start() {
     List<Reading<?>> fresh = new ArrayList<>();
     List<Reading<?>> dated = new ArrayList<>();
-    ready.forEach(reading -> (reading.version == FRESH ? fresh : dated).add(reading));
+    boolean mustWait = scheduler.hasWaitingQueries();
+    ready.forEach(reading -> (mustWait || reading.version == FRESH ? fresh : dated).add(reading));
     ready.clear();
     start(FRESH, fresh);
     start(readyVersion, dated);

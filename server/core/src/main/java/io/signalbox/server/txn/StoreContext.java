@@ -7,13 +7,16 @@ import io.signalbox.contract.derived.HedgedStore;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.flow.CommitTime;
+import io.signalbox.server.flow.ReadWindow;
 import io.signalbox.server.flow.Scheduler;
 import io.signalbox.server.quota.Reserve;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.keys.TransactionBuilder;
 import java.time.InstantSource;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * All that one loop needs in order to use the store: its handle, the tables, the view of its tail,
@@ -43,12 +46,15 @@ public record StoreContext(
       InstantSource wallClock,
       MeterRegistry meters) {
     ServerSettings settings = currentSettings.get();
-    TimedStore store = new TimedStore(loop, untimed, meters);
+    CommitTime commitTime = new CommitTime();
+    long budgetBytes = settings.tuning().readBudgetBytes();
+    var scheduler =
+        new Scheduler(loop, wallClock, commitTime, budgetBytes, heapBytes, untimed.hasDearReads());
+    UnaryOperator<Store> pacing =
+        it -> paced(loop, it, scheduler.queries(false), tailReader::prefetch);
+    TimedStore store = new TimedStore(loop, untimed, pacing, commitTime, meters);
     Tables tables = Tables.of(store.versionstamps());
     TailView tail = new TailView(loop, store, tables, tailReader);
-    var scheduler =
-        new Scheduler(
-            loop, wallClock, store.commitTime(), settings.tuning().readBudgetBytes(), heapBytes);
     return new StoreContext(
         loop,
         store,
@@ -76,18 +82,38 @@ public record StoreContext(
    * store that is out.
    */
   public StoreContext forHandshakes() {
+    return urgent(it -> new HedgedStore(loop, it, MAX_COPIES));
+  }
+
+  /** The same for the cleanup after dead sessions, whose queries go ahead of clients'. */
+  public StoreContext forCleanups() {
+    return store.hasDearReads() ? urgent(it -> it) : this;
+  }
+
+  /** A handle whose queries wait for no others, for a caller that makes only a few at a time. */
+  public Store unpacedStore() {
+    return transactionRunner.store.through(it -> it, meters);
+  }
+
+  private static Store paced(Loop loop, Store store, ReadWindow window, LongConsumer onVersion) {
+    return store.hasDearReads() ? new PacedStore(loop, store, window, onVersion) : store;
+  }
+
+  private StoreContext urgent(UnaryOperator<Store> wrapper) {
     TransactionRunner usual = transactionRunner;
-    TimedStore hedged = usual.store.through(it -> new HedgedStore(loop, it, MAX_COPIES), meters);
+    TimedStore own =
+        usual.store.through(
+            it -> paced(loop, wrapper.apply(it), scheduler.queries(true), tail::prefetch), meters);
     return new StoreContext(
         loop,
-        hedged,
+        own,
         tables,
         tail,
         scheduler,
-        new ReadRunner(loop, hedged, tables, scheduler),
+        new ReadRunner(loop, own, tables, scheduler),
         new TransactionRunner(
             loop,
-            hedged,
+            own,
             tables,
             tail,
             scheduler,

@@ -198,6 +198,16 @@ public final class TailReader implements Tail.Listener {
     loop.execute(() -> reach(version));
   }
 
+  /** As {@link #want}, for a version that may never be needed. So it opens no tail. */
+  void prefetch(long version) {
+    loop.execute(
+        () -> {
+          if (tail != null) {
+            tail.want(version);
+          }
+        });
+  }
+
   /** Whether it opens its tail only when asked, and so should be asked early and every time. */
   boolean isOnDemand() {
     return tailed.size() == 1;

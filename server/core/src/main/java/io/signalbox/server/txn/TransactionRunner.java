@@ -8,6 +8,7 @@ import io.signalbox.server.flow.Lane;
 import io.signalbox.server.flow.Scheduler;
 import io.signalbox.server.quota.GrowthSampler;
 import io.signalbox.server.quota.Reserve;
+import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.tree.SequenceReservation;
 import java.time.InstantSource;
@@ -212,13 +213,17 @@ public final class TransactionRunner {
   ReadTrip tripFor(
       long minVersion, boolean isLight, Map<String, SequenceReservation> reservations) {
     if (!isStarting || !isLight || !reservations.isEmpty()) {
-      return new ReadTrip(this, tail.startVersion(minVersion), reservations);
+      return new ReadTrip(this, startVersion(minVersion), reservations);
     }
     if (open == null || !open.hasRoomFor(minVersion)) {
       sendOpen();
-      open = new ReadTrip(this, tail.startVersion(minVersion), Map.of());
+      open = new ReadTrip(this, startVersion(minVersion), Map.of());
     }
     return open;
+  }
+
+  private long startVersion(long minVersion) {
+    return scheduler.hasWaitingQueries() ? ReadView.FRESH : tail.startVersion(minVersion);
   }
 
   void begin(GroupCommit group, ReadTrip trip) {

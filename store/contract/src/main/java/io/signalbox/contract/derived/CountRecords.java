@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +54,9 @@ final class CountRecords {
 
   private static final Duration OBSERVATION_INTERVAL = Duration.ofSeconds(1);
   private static final int PAGE_ROWS = 10_000;
+
+  /** Of one commit at a time, so that a huge one holds up no other reader. */
+  private static final int MAX_SCANS = 256;
 
   /** Two to the 64th over the golden ratio. The top bits of its multiples are evenly spread. */
   private static final long SPREAD = 0x9e3779b97f4a7c15L;
@@ -184,18 +188,25 @@ final class CountRecords {
     }
   }
 
-  /** Reads until every sum has its result. */
+  /** Reads until every sum has its result. Those of one stripe share their scans. */
   private void gather(long version, List<Sum> sums, Runnable done) {
+    List<Range> ranges = sums.stream().map(sum -> sum.unread).distinct().limit(MAX_SCANS).toList();
     store.read(
         version,
-        sums.stream().<Query>map(sum -> new Query.Scan(sum.unread, PAGE_ROWS)).toList(),
+        ranges.stream().<Query>map(range -> new Query.Scan(range, PAGE_ROWS)).toList(),
         result -> {
-          for (int i = 0; i < sums.size(); i++) {
-            if (result instanceof ReadResult.Found found) {
-              sums.get(i).add(found.pages().get(i));
-            } else {
-              sums.get(i).result = CountResult.Failed.UNAVAILABLE;
+          if (result instanceof ReadResult.Found found) {
+            Map<Range, Page> pages = new HashMap<>();
+            for (int i = 0; i < ranges.size(); i++) {
+              pages.put(ranges.get(i), found.pages().get(i));
             }
+            for (Sum sum : sums) {
+              if (pages.get(sum.unread) instanceof Page page) {
+                sum.add(page);
+              }
+            }
+          } else {
+            sums.forEach(sum -> sum.result = CountResult.Failed.UNAVAILABLE);
           }
           List<Sum> unfinished = sums.stream().filter(sum -> sum.result == null).toList();
           if (unfinished.isEmpty()) {

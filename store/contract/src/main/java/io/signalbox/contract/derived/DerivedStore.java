@@ -12,6 +12,7 @@ import io.signalbox.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A handle on a store that has versions, reads, plain commits and key watches, and nothing more. It
@@ -23,8 +24,16 @@ public abstract class DerivedStore implements Store {
   private final CountRecords countRecords;
   private final List<PollingTail> tails = new ArrayList<>();
 
-  @SuppressWarnings("this-escape") // CountRecords makes no call until it is called itself.
+  /** The handle, on another loop, whose tails serve this one's caller. */
+  private final @Nullable DerivedStore tailing;
+
   protected DerivedStore(Loop loop) {
+    this(loop, null);
+  }
+
+  @SuppressWarnings("this-escape") // CountRecords makes no call until it is called itself.
+  protected DerivedStore(Loop loop, @Nullable DerivedStore tailing) {
+    this.tailing = tailing;
     this.loop = loop;
     this.countRecords = new CountRecords(loop, this);
   }
@@ -81,6 +90,9 @@ public abstract class DerivedStore implements Store {
    */
   private void prefetchTails(long version) {
     tails.forEach(tail -> tail.want(version));
+    if (tailing instanceof DerivedStore other) {
+      other.loop.execute(() -> other.prefetchTails(version));
+    }
   }
 
   /** One commit, and those that wait to hear how it ended. */

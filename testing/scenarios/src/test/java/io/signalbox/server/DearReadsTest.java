@@ -1,0 +1,177 @@
+package io.signalbox.server;
+
+import static io.signalbox.server.Client.EPHEMERAL;
+import static io.signalbox.server.Client.PERSISTENT;
+import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.exists;
+import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.multi;
+import static io.signalbox.server.Client.set;
+import static io.signalbox.server.Client.times;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.OpCode;
+import io.signalbox.server.Client.Frame;
+import io.signalbox.wireclient.Op;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.zookeeper.proto.GetAllChildrenNumberRequest;
+import org.apache.zookeeper.proto.GetAllChildrenNumberResponse;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Over a store that answers few queries a second and turns none away, as FoundationDB does. */
+class DearReadsTest {
+  private static final int SERVERS = 2;
+  private static final Duration SHORT_WAIT = ofMillis(600);
+
+  private final Rig rig = new Rig(0);
+  private DearReads line;
+  private Client holder;
+
+  @Test
+  void anOverloadWaitsInTheServersAndIsServedAtTheStoresRate() {
+    start(3000, Duration.ZERO);
+    holder.makeDirectory("/d", 400);
+    List<Hammer> hammers =
+        hammers(
+            400,
+            i ->
+                _ -> multi(times(8, step -> set("/d/%05d".formatted((i + 50 * step) % 400), "x"))));
+    line.longestWait = Duration.ZERO;
+
+    Hammer.run(rig, hammers, ofSeconds(20));
+
+    assertThat(line.longestWait).isLessThan(SHORT_WAIT);
+    assertThat(hammers).allMatch(it -> it.client.isConnected() && it.replies.size() >= 2);
+    assertThat(errorsOf(hammers)).containsOnly(ErrorCode.OK);
+    assertNobodyElseHasExpired(0);
+  }
+
+  @Test
+  void aWideReadHoldsUpNoHandshake() {
+    start(3000, Duration.ZERO);
+    holder.makeDirectory("/d", 4000);
+    int xid = holder.send(multi(times(4000, i -> set("/d/%05d".formatted(i), "x"))));
+    line.longestWait = Duration.ZERO;
+
+    while (!holder.hasReply(xid)) {
+      Duration began = rig.now();
+      rig.connect(0).hangUp();
+      assertThat(rig.now().minus(began)).isLessThan(ofSeconds(1));
+      rig.runFor(ofMillis(200));
+    }
+
+    assertThat(holder.reply(xid).error()).isEqualTo(ErrorCode.OK);
+    assertThat(line.longestWait).isLessThan(SHORT_WAIT);
+  }
+
+  @Test
+  void aLargeAndDistantStoreIsNotHeldBack() {
+    assertThat(readsOverADistantStore(true)).isGreaterThan(readsOverADistantStore(false) * 9 / 10);
+  }
+
+  @Test
+  void aRackIsClearedAwayAtTheStoresRateWhileOthersAreServed() {
+    start(3000, Duration.ZERO);
+    List<Client> rack = rack(600);
+    rack.forEach(Client::cut);
+    line.longestWait = Duration.ZERO;
+    List<Hammer> bystanders = hammers(4, _ -> _ -> get("/lock", false));
+
+    Hammer.run(rig, bystanders, ofSeconds(25));
+
+    assertThat(rig.keys(key -> key.startsWith("n/r/"))).isEmpty();
+    assertThat(line.longestWait).isLessThan(SHORT_WAIT);
+    assertThat(bystanders).allMatch(it -> it.longestWait.compareTo(ofSeconds(2)) < 0);
+    assertNobodyElseHasExpired(rack.size());
+  }
+
+  /** Each ephemeral costs a query, and none is read until its session is nearly due. */
+  @Test
+  @ExpectedToFail
+  void aRackGoesInTimeOverASmallStore() {
+    start(3000, Duration.ZERO);
+    rack(900).forEach(Client::cut);
+
+    rig.runFor(ofSeconds(10 + 5));
+
+    assertThat(rig.keys(key -> key.startsWith("n/r/"))).isEmpty();
+  }
+
+  @Test
+  void aCountOfDescendantsTakesAFewScans() {
+    start(3000, Duration.ZERO);
+    holder.make("/a", "/a b", "/a b/x", "/a0", "/a0/x", "/zookeeper/quota/q");
+    holder.makeDirectory("/a/wide", 5000);
+    holder.make("/a/wide/00007/x", "/a/wide/00007/x/y");
+    Duration began = rig.now();
+
+    assertThat(countBelow("/a")).isEqualTo(5003);
+    assertThat(rig.now().minus(began)).isLessThan(ofMillis(200));
+    assertThat(countBelow("/a/wide/00007")).isEqualTo(2);
+    assertThat(countBelow("/a/wide/00070")).isZero();
+    assertThat(countBelow("/zookeeper")).isEqualTo(3);
+    assertThat(countBelow("/")).isEqualTo(5003 + 6 + 4);
+  }
+
+  private void start(int queriesASecond, Duration trip) {
+    line = new DearReads(rig.simulation, queriesASecond, trip);
+    rig.withServersOn(line, SERVERS);
+    holder = rig.connect(0);
+    holder.must(create("/lock", EPHEMERAL));
+  }
+
+  private static int readsOverADistantStore(boolean isKnown) {
+    Rig own = new Rig(0);
+    var distant = new DearReads(own.simulation, 1_000_000, ofMillis(100));
+    distant.isKnown = isKnown;
+    own.withServersOn(distant, 1);
+    List<Hammer> hammers =
+        IntStream.range(0, 500)
+            .mapToObj(i -> new Hammer(own, 0, _ -> exists("/" + i, false)))
+            .toList();
+    Hammer.run(own, hammers, ofSeconds(3));
+    int before = errorsOf(hammers).size();
+    Hammer.run(own, hammers, ofSeconds(3));
+    return errorsOf(hammers).size() - before;
+  }
+
+  private List<Client> rack(int sessions) {
+    holder.must(create("/r", PERSISTENT));
+    List<Client> rack = new ArrayList<>();
+    for (int i = 0; i < sessions; i++) {
+      String prefix = "/r/" + i + "-";
+      rack.add(rig.connect(i % SERVERS));
+      rack.getLast().must(multi(times(20, node -> create(prefix + node, EPHEMERAL))));
+    }
+    return rack;
+  }
+
+  private List<Hammer> hammers(int count, IntFunction<IntFunction<Op>> ops) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> new Hammer(rig, i % SERVERS, ops.apply(i)))
+        .toList();
+  }
+
+  private static List<ErrorCode> errorsOf(List<Hammer> hammers) {
+    return hammers.stream().flatMap(it -> it.replies.stream()).map(Frame::error).toList();
+  }
+
+  private void assertNobodyElseHasExpired(int sessions) {
+    assertThat(holder.isConnected()).isTrue();
+    holder.must(exists("/lock", false));
+    assertThat(rig.count("sessions.expired")).isEqualTo(sessions);
+  }
+
+  private int countBelow(String path) {
+    Op count = new Op(OpCode.GET_ALL_CHILDREN_NUMBER, new GetAllChildrenNumberRequest(path));
+    return holder.call(count).read(new GetAllChildrenNumberResponse()).getTotalNumber();
+  }
+}
