@@ -14,6 +14,7 @@ import java.util.List;
 /**
  * Counts the stored nodes below one, as its {@link ReadView} loads one batch after another. Only a
  * node's own list tells whether it has children, so each costs a scan, which for most is empty.
+ * Where scans are dear, one runs through all the lists below instead, which lie side by side.
  * Nothing is kept of a node once it has been scanned. See
  * journal/decisions/requests/counting-descendants.md.
  */
@@ -33,6 +34,9 @@ public final class DescendantCount {
   private static final int PAGE_BYTES = 128 << 10;
 
   private static final int MAX_ROWS = 10_000;
+
+  /** A scan through many lists may bring so much. */
+  private static final int SWEEP_BYTES = BATCH_BYTES / 2;
 
   private sealed interface Task {}
 
@@ -60,14 +64,25 @@ public final class DescendantCount {
 
   private final List<Query> batch = new ArrayList<>();
   private final List<Integer> levelsOfBatch = new ArrayList<>();
+  private final boolean sweeps;
   private long batchBytes;
   private long heldBytes;
   private long count;
   private int levels;
 
-  DescendantCount(String path) {
-    tasks.push(new Unread(Range.startingWith(Keyspace.children(path)), 1));
+  DescendantCount(String path, boolean sweeps) {
+    this.sweeps = sweeps;
+    if (sweeps) {
+      Keyspace.listsFrom(path).forEach(lists -> tasks.push(new Unread(lists, 1)));
+    } else {
+      tasks.push(new Unread(Range.startingWith(Keyspace.children(path)), 1));
+    }
     planBatch();
+  }
+
+  /** Whether it also counts the stored nodes below one that is built in, and so is in no list. */
+  public boolean passesBuiltInNodes() {
+    return sweeps;
   }
 
   /** So far. */
@@ -108,11 +123,11 @@ public final class DescendantCount {
     if (page.more()) {
       tasks.push(new Unread(rows.isEmpty() ? asked : asked.after(rows.getLast().key()), level));
     }
-    if (!rows.isEmpty()) {
+    count += rows.size();
+    if (!rows.isEmpty() && !sweeps) {
       Counted counted = new Counted(page, asked.begin(), level);
       tasks.push(counted);
       heldBytes += counted.weightBytes;
-      count += rows.size();
       levels = Math.max(levels, level);
     }
   }
@@ -125,7 +140,7 @@ public final class DescendantCount {
       switch (tasks.getFirst()) {
         case Unread(Range rows, int level) -> {
           tasks.pop();
-          ask(rows, PAGE_BYTES, level);
+          ask(rows, sweeps ? SWEEP_BYTES : PAGE_BYTES, level);
         }
         case Counted counted -> {
           Key list = Keyspace.childrenOfChild(counted.list, counted.rows.get(counted.next++));

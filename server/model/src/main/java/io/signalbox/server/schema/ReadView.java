@@ -282,7 +282,8 @@ public final class ReadView implements TreeSnapshot {
 
   /** The stored nodes below a valid path. It is a miss until they have all been counted. */
   public DescendantCount countBelow(String path) {
-    DescendantCount count = remember(new Below(path), () -> new DescendantCount(path));
+    DescendantCount count =
+        remember(new Below(path), () -> new DescendantCount(path, store.hasDearReads()));
     if (!count.isDone()) {
       misses++;
       if (counting == null || counting == count) {

@@ -33,14 +33,19 @@ record CountDescendants(Request.CountDescendants request) implements ReadOperati
     }
     List<String> tops = new ArrayList<>(List.of(path()));
     long count = 0;
+    boolean hasCountedAll = false;
     // No row lists a node that is built in, so each is a top of its own.
     for (int i = 0; i < tops.size(); i++) {
       String path = tops.get(i);
       tree.builtInChildren(path).forEach(name -> tops.add(Paths.child(path, name)));
-      DescendantCount below = tree.view().countBelow(path);
-      count += below.count() + (i == 0 ? 0 : 1);
-      if (below.isTooLarge()) {
-        return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
+      count += i == 0 ? 0 : 1;
+      if (!hasCountedAll) {
+        DescendantCount below = tree.view().countBelow(path);
+        if (below.isTooLarge()) {
+          return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
+        }
+        count += below.count();
+        hasCountedAll = below.passesBuiltInNodes();
       }
     }
     return Reply.of(new GetAllChildrenNumberResponse((int) count));

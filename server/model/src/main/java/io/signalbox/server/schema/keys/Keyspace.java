@@ -8,6 +8,7 @@ import io.signalbox.contract.Row;
 import io.signalbox.protocol.Bytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Names every key that a server uses. A key is a space, a group, a zero byte, an item and perhaps a
@@ -220,6 +221,13 @@ public final class Keyspace {
 
   public static Key children(String path) {
     return key('c', path, MEMBER);
+  }
+
+  /** The {@link #children} of a valid path and of all below it. "/a b" lies between the two. */
+  public static List<Range> listsFrom(String path) {
+    boolean isRoot = path.endsWith("/");
+    Range below = Range.startingWith(new Key(("c" + path + (isRoot ? "" : "/")).getBytes(UTF_8)));
+    return isRoot ? List.of(below) : List.of(Range.startingWith(children(path)), below);
   }
 
   /** The {@link #children} of the node that a row of a list names, given any key of that list. */
