@@ -59,6 +59,8 @@ since a Java client waits two thirds of its 15 s for a silent one. We did not co
 - It also took every refusal by the API server for an uninstall. A token may expire during a long hold, so only a refusal of its first question means that now.
 - Helm's certificates were refused, since it writes RSA keys as PKCS #1. Nodes read those now.
 
+Later, [every doubt came to hold a pod](../../bugs/operations/bug-a-pods-hook-took-doubt-for-an-uninstall.md).
+
 ## What is still open
 
 A pod whose container is not running has no hook. If it is scaled away it stays a member, and the others refuse to stop until somebody runs `remove`. A controller could do that by itself.
