@@ -50,3 +50,5 @@ Under the checker's load, `roll --exec` took three store nodes and three servers
 
 The first version took each node for a process of its own. With `combined`, or a command that restarts a whole machine, a server's step also stops a store node, and nobody had asked that one.
 Now a server's step also asks the store nodes of its host. That costs something: with a store node down, the servers on the other store nodes' machines wait too.
+
+It also [guessed wrongly which nodes are one process](../../bugs/operations/bug-may-stop-said-yes-without-evidence.md), and [reckoned without balancers](../../bugs/operations/bug-a-roll-behind-a-balancer-expired-live-clients.md).

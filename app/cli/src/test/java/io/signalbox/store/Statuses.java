@@ -27,7 +27,7 @@ public final class Statuses {
   private Statuses() {}
 
   public static Address address(int node) {
-    return new Address("node" + node, 1);
+    return new Address("127.0.0." + (node + 1), 2281);
   }
 
   /** These nodes run, hear each other and have reached the round. The others are down. */

@@ -92,6 +92,7 @@ public final class ServerAdmin implements PeerPort.Reporter {
   private volatile Optional<Past> past = Optional.empty();
   private volatile String name;
   private volatile String version = "unknown";
+  private volatile @Nullable String storeNode;
 
   ServerAdmin(
       Loop loop,
@@ -128,6 +129,11 @@ public final class ServerAdmin implements PeerPort.Reporter {
   public void introduce(int clientPort, String softwareVersion) {
     name = new Address(self.address().host(), clientPort).toString();
     version = softwareVersion;
+  }
+
+  /** Tells it which store node shares its process, if any does. */
+  public void introduceStoreNode(Optional<Address> address) {
+    storeNode = address.map(Address::toString).orElse("");
   }
 
   /** Has the server keep the others told of the room at its port for clients. */
@@ -221,7 +227,12 @@ public final class ServerAdmin implements PeerPort.Reporter {
         clientStats ->
             done.accept(
                 ServerReport.of(
-                    version, startedNanos, loop.nowNanos(), timekeeper.status(), clientStats)));
+                    version,
+                    startedNanos,
+                    loop.nowNanos(),
+                    timekeeper.status(),
+                    clientStats,
+                    storeNode)));
   }
 
   public void status(Consumer<ServerStatus> done) {
@@ -342,6 +353,11 @@ public final class ServerAdmin implements PeerPort.Reporter {
    * @param done is told whether every request that the server had taken was answered
    */
   public void drain(Duration time, Consumer<Boolean> done) {
+    drain(Duration.ZERO, time, done);
+  }
+
+  /** The same, but unless it is the last server, it first serves its clients on for the notice. */
+  public void drain(Duration notice, Duration time, Consumer<Boolean> done) {
     loop.execute(
         () -> {
           roster.leave();
@@ -359,10 +375,10 @@ public final class ServerAdmin implements PeerPort.Reporter {
                   }
                 }
               };
-          loop.schedule(time.plus(MAX_FINISHING), () -> drain.end(false));
+          loop.schedule(notice.plus(time).plus(MAX_FINISHING), () -> drain.end(false));
           serving.<Boolean>ask(
               (registry, answer) ->
-                  registry.shed(time, () -> answer.accept(registry.hasDrainCutOffCalls())),
+                  registry.shed(notice, time, () -> answer.accept(registry.hasDrainCutOffCalls())),
               cutOff -> drain.end(!cutOff.contains(true)));
         });
   }

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node's answer to "may I stop now?", beside what happens when it does. */
 class MayStopTest {
@@ -104,6 +105,12 @@ class MayStopTest {
     story.letPass(2000);
 
     assertThat(story.status().objectionToStopping(SimulatedCluster.address(1))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "A yes reserves nothing", withExceptions = AssertionError.class)
+  void ofTwoThatAskTogetherOnlyOneIsToldYes() {
+    assertThat(thoseThatMayStop(story(Shape.of(3)), 2)).hasSize(1);
   }
 
   @Test

@@ -52,6 +52,32 @@ class DrainTest {
   }
 
   @Test
+  void clientsAreServedOnWhileABalancerTakesNotice() {
+    Client client = rig.connect(0);
+    CompletableFuture<Boolean> clean = new CompletableFuture<>();
+
+    rig.server(0).admin().drain(ofSeconds(7), ofSeconds(1), clean::complete);
+    rig.runFor(ofMillis(6500));
+    client.must(create("/lock", EPHEMERAL));
+    rig.runFor(ofSeconds(2));
+
+    assertThat(clean).isCompletedWithValue(true);
+    assertThat(client.connect(1)).isTrue();
+  }
+
+  @Test
+  void theLastServerGivesNoNotice() {
+    rig.server(1).kill();
+    rig.runFor(ofSeconds(5));
+    Client client = rig.connect(0);
+
+    rig.server(0).admin().drain(ofSeconds(7), ofSeconds(1), _ -> {});
+    rig.runFor(ofSeconds(2));
+
+    assertThat(client.isConnected()).isFalse();
+  }
+
+  @Test
   void whatWasTakenIsAnsweredAndWhatComesLaterHasNoEffect() {
     Client client = rig.connect(0);
     client.must(create("/a", PERSISTENT));

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +34,7 @@ public final class HealthMonitor {
 
   private final List<Role> roles;
   private final Runnable lastly;
-  private final Duration maxStopping;
+  private final Supplier<Duration> maxStopping;
   private final List<LoggedCounter> counters;
   private final Map<Role, Role.Readiness> logged = new HashMap<>();
   private volatile boolean stopping;
@@ -45,7 +46,7 @@ public final class HealthMonitor {
    * @param maxStopping after this long the process ends even if its loops are stuck
    */
   public HealthMonitor(
-      List<Role> roles, Runnable lastly, Duration maxStopping, MeterRegistry meters) {
+      List<Role> roles, Runnable lastly, Supplier<Duration> maxStopping, MeterRegistry meters) {
     this.roles = List.copyOf(roles);
     this.lastly = lastly;
     this.maxStopping = maxStopping;
@@ -87,7 +88,7 @@ public final class HealthMonitor {
     stopping = true;
     Thread work = Thread.ofPlatform().name("drain").start(this::drain);
     try {
-      if (work.join(maxStopping)) {
+      if (work.join(maxStopping.get())) {
         // Service managers take the JVM's own status after a signal for a failure.
         Runtime.getRuntime().halt(0);
       }

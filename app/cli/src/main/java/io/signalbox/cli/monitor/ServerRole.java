@@ -1,6 +1,9 @@
 package io.signalbox.cli.monitor;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.config.SecuritySettings;
+import io.signalbox.cli.config.Settings;
 import io.signalbox.cli.inspect.Questions;
 import io.signalbox.server.ServerAdmin;
 import io.signalbox.server.report.ServerStatus;
@@ -21,11 +24,28 @@ import org.slf4j.LoggerFactory;
 public record ServerRole(
     ServerAdmin server,
     Runnable stopListening,
-    Duration drainTime,
+    Supplier<Configuration> configuration,
     Supplier<Questions> questions,
     BusyPaths paths)
     implements Role {
   private static final Logger LOG = LoggerFactory.getLogger(ServerRole.class);
+
+  /**
+   * By default HAProxy goes on choosing a closed port until three checks have failed, 2 s apart,
+   * and each client that it sends there loses 3 s.
+   */
+  private static final Duration NOTICE_TO_BALANCERS = Duration.ofSeconds(7);
+
+  /** How long after it has stopped listening a server may still have clients to send away. */
+  public static Duration longestDrain(Configuration configuration) {
+    return noticeIn(configuration).plus(configuration.get(Settings.SERVER_DRAIN_TIME));
+  }
+
+  private static Duration noticeIn(Configuration configuration) {
+    return configuration.get(SecuritySettings.SERVER_PROXY_PROTOCOL_FROM).isEmpty()
+        ? Duration.ZERO
+        : NOTICE_TO_BALANCERS;
+  }
 
   @Override
   public CompletableFuture<Readiness> readiness() {
@@ -81,8 +101,10 @@ public record ServerRole(
   @Override
   public void prepareToStop() {
     stopListening.run();
-    LOG.info("Draining: clients move to other servers within {} ms", drainTime.toMillis());
-    if (Role.<Boolean>ask(done -> server.drain(drainTime, done)).join()) {
+    Configuration now = configuration.get();
+    LOG.info("Draining: clients move to other servers within {} ms", longestDrain(now).toMillis());
+    Duration drainTime = now.get(Settings.SERVER_DRAIN_TIME);
+    if (Role.<Boolean>ask(done -> server.drain(noticeIn(now), drainTime, done)).join()) {
       LOG.info("Drained: every request that this server took has been answered");
     } else {
       LOG.warn(

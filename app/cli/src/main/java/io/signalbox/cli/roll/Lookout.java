@@ -86,30 +86,27 @@ final class Lookout {
     return access.await(() -> all.askForReports(List.of(server))).byServer().isEmpty();
   }
 
+  /** It asks for everything that may run in the node's process. */
   Optional<String> objectionToStopping(Node node) {
-    if (node.isStore()) {
-      return store().orElseThrow().objectionToStopping(Address.parse(node.address()));
-    }
     try {
-      return knownServers()
-          .objectionToStopping(node.address())
-          .or(() -> objectionOfStoreNodeBeside(node));
+      Optional<StoreStatus> store = store();
+      if (node.isStore()) {
+        return objectionToStopping(Address.parse(node.address()), store.orElseThrow());
+      }
+      ServerRestarts.Look look = knownServers();
+      return look.objectionToStopping(node.address())
+          .or(() -> store.flatMap(it -> new Cohabitation(it, look).objectionOfStoreTo(node)));
     } catch (InspectionFailure failure) {
       return Optional.of(requireNonNull(failure.getMessage()));
     }
   }
 
-  /** A server may share its process with a store node, and from here only the host shows that. */
-  private Optional<String> objectionOfStoreNodeBeside(Node server) {
-    StoreStatus store = store().filter(it -> it.view().isPresent()).orElse(null);
-    if (store == null || hasOneCopy(store)) {
-      return Optional.empty();
-    }
-    return store.view().orElseThrow().layout().members().stream()
-        .filter(it -> !it.leaving() && server.isOnMachineOf(it.address()))
-        .flatMap(it -> store.objectionToStopping(it.address()).stream())
-        .findFirst()
-        .map("a store node on its machine may not, since "::concat);
+  private Optional<String> objectionToStopping(Address storeNode, StoreStatus store) {
+    Optional<String> objection = store.objectionToStopping(storeNode);
+    // Without the store, no server has anything to lose.
+    return objection.isPresent() || store.health() == StoreStatus.Health.UNAVAILABLE
+        ? objection
+        : new Cohabitation(store, knownServers()).objectionOfServersTo(storeNode);
   }
 
   static boolean hasOneCopy(StoreStatus store) {

@@ -40,6 +40,12 @@ public final class Roll {
   /** Well under the time that a node takes to start, so that its absence is seen. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+  /** A server that has not answered for so long is not merely slow. */
+  private static final Duration MAX_ABSENCE = Duration.ofSeconds(30);
+
+  /** A balancer takes a server back only after some checks: by default two, 2 s apart. */
+  private static final Duration TIME_FOR_BALANCERS = Duration.ofSeconds(5);
+
   private final Lookout lookout;
   private final RollOptions options;
   private final Path file;
@@ -87,26 +93,9 @@ public final class Roll {
       awaitReturn(notes.restarted().getLast());
     }
     boolean isFirst = true;
-    while (!notes.left().isEmpty()) {
-      Node node = isFirst ? notes.left().getFirst() : next(notes.left());
+    while (!(notes = withLateServers(notes)).left().isEmpty()) {
+      notes = step(isFirst ? notes.left().getFirst() : next(notes.left()), notes);
       isFirst = false;
-      long number = notes.restarted().stream().filter(options::includes).count() + 1;
-      System.out.printf("[%d/%d] Restarting %s.%n", number, number - 1 + notes.left().size(), node);
-      if (!(options.allowsOutage && isNeverSpare(node))) {
-        await("to be free to stop", node, () -> lookout.objectionToStopping(node));
-      }
-      List<Server> before =
-          node.isStore() ? lookout.servers().map(Look::servers).orElse(List.of()) : List.of();
-      notes = notes.withNext(node).writtenTo(file);
-      restart(node, node.isStore() ? watchStoreNode(node) : watchServer(node, notes.restarted()));
-      notes = notes.withRestarted(node).writtenTo(file);
-      awaitReturn(node);
-      for (Server server : before) {
-        if (wasRestartedWith(node, server)) {
-          moved += server.sessions();
-          notes = notes.withRestarted(new Node(false, server.name())).writtenTo(file);
-        }
-      }
     }
     try {
       Files.deleteIfExists(file);
@@ -115,6 +104,63 @@ public final class Roll {
     }
     return "Restarted %d nodes. The servers had %d connections as they stopped."
         .formatted(notes.restarted().size(), moved);
+  }
+
+  private RollNotes step(Node node, RollNotes earlier) {
+    long number = earlier.restarted().stream().filter(options::includes).count() + 1;
+    System.out.printf("[%d/%d] Restarting %s.%n", number, number - 1 + earlier.left().size(), node);
+    if (!node.isStore()) {
+      awaitServersBut(List.of(node.address()));
+    }
+    if (!(options.allowsOutage && isNeverSpare(node))) {
+      await("to be free to stop", node, () -> lookout.objectionToStopping(node));
+    }
+    List<Server> before =
+        node.isStore() ? lookout.servers().map(Look::servers).orElse(List.of()) : List.of();
+    RollNotes notes = earlier.withNext(node).writtenTo(file);
+    restart(node, node.isStore() ? watchStoreNode(node) : watchServer(node, notes.restarted()));
+    notes = notes.withRestarted(node).writtenTo(file);
+    awaitReturn(node);
+    boolean isServerNew = !node.isStore();
+    for (Server server : before) {
+      if (wasRestartedWith(node, server)) {
+        isServerNew = true;
+        moved += server.sessions();
+        notes = notes.withRestarted(new Node(false, server.name())).writtenTo(file);
+      }
+    }
+    if (isServerNew && !notes.left().isEmpty()) {
+      LockSupport.parkNanos(TIME_FOR_BALANCERS.toNanos());
+    }
+    return notes;
+  }
+
+  /** Once nothing else is left, those are that did not answer when the plan was made. */
+  private RollNotes withLateServers(RollNotes notes) {
+    if (!notes.left().isEmpty() || !options.includesServers()) {
+      return notes;
+    }
+    return notes.withLeft(
+        awaitServersBut(List.of()).servers().stream().map(it -> new Node(false, it.name())));
+  }
+
+  /** Beside a missing server, all clients might end up on one that has only just started. */
+  private Look awaitServersBut(List<String> excused) {
+    long endNanos =
+        System.nanoTime() + Math.min(MAX_ABSENCE.toNanos(), options.patience().toNanos());
+    while (true) {
+      Look look = lookout.servers().orElse(null);
+      if (look != null && excused.containsAll(look.absent())) {
+        return look;
+      } else if (System.nanoTime() - endNanos > 0) {
+        throw new CommandFailure(
+            look == null
+                ? "the store does not answer. Mend that, and run this again to carry on"
+                : "there is no answer from the server %s. Start it, or run 'signalbox forget' if it is gone for good, and run this again to carry on"
+                    .formatted(String.join(" or ", look.absent())));
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
   }
 
   /** Nodes that were added since an interruption are restarted too, and removed ones are not. */
@@ -141,9 +187,9 @@ public final class Roll {
             .flatMap(it -> it.left().stream().findFirst())
             .filter(it -> !it.isStore() && !nodes.contains(it));
     for (String name : servers.absent()) {
-      Node server = new Node(false, name);
-      if (options.includes(server) && !interrupted.equals(Optional.of(server))) {
-        System.out.printf("The server %s does not answer, and is left out.%n", name);
+      if (options.includesServers() && !interrupted.equals(Optional.of(new Node(false, name)))) {
+        System.out.printf(
+            "The server %s does not answer, and the others will wait for it.%n", name);
       }
     }
     return earlier
@@ -182,8 +228,10 @@ public final class Roll {
       return false;
     }
     awaitReturn(server);
-    if (!server.isOnMachineOf(Address.parse(storeNode.address()))
-        || !lookout.hasEnded(before.member())) {
+    Server now = lookout.servers().flatMap(it -> it.find(before.name())).orElse(before);
+    if (now.member().equals(before.member())
+        || !(storeNode.address().equals(now.storeNode())
+            || server.isOnMachineOf(Address.parse(storeNode.address())))) {
       return false;
     }
     System.out.printf("      That has also restarted %s.%n", server);
@@ -199,18 +247,37 @@ public final class Roll {
 
   private void refuseIfNeverSpare(Node node) {
     if (!options.allowsOutage && isNeverSpare(node)) {
+      boolean lacksCopies =
+          node.isStore()
+              ? Lookout.hasOneCopy(lookout.knownStore().orElseThrow())
+              : !hasLoneServer(lookout.knownServers());
       throw new CommandFailure(
           "clients would not be served while %s restarts, and nothing was changed: add %s, or give --allow-outage"
-              .formatted(node, node.isStore() ? "store nodes" : "a server"));
+              .formatted(node, lacksCopies ? "store nodes" : "a server"));
     }
   }
 
+  /** A node is no more spare than what shares its process. */
   private boolean isNeverSpare(Node node) {
+    Optional<StoreStatus> store = lookout.knownStore();
+    boolean hasOneCopy = store.filter(Lookout::hasOneCopy).isPresent();
     if (node.isStore()) {
-      return Lookout.hasOneCopy(lookout.knownStore().orElseThrow());
+      return hasOneCopy
+          || lookout
+              .servers()
+              .filter(Roll::hasLoneServer)
+              .filter(it -> node.address().equals(it.servers().getFirst().storeNode()))
+              .isPresent();
     }
     Look look = lookout.knownServers();
-    return look.servers().size() == 1 && look.objectionToStopping(node.address()).isPresent();
+    return (look.servers().size() == 1 && look.objectionToStopping(node.address()).isPresent())
+        || (hasOneCopy
+            && !new Cohabitation(store.orElseThrow(), look).possibleStoreNodesOf(node).isEmpty());
+  }
+
+  private static boolean hasLoneServer(Look look) {
+    return look.servers().size() == 1
+        && look.objectionToStopping(look.servers().getFirst().name()).isPresent();
   }
 
   /** Gives a test of whether its process is seen to have ended. */
@@ -222,10 +289,10 @@ public final class Roll {
   /** The same, which also steers its clients until then. */
   private BooleanSupplier watchServer(Node node, List<Node> restarted) {
     Look before = lookout.knownServers();
+    before.processOf(node.address()).ifPresent(oldProcesses::add);
     if (!(before.find(node.address()).orElse(null) instanceof Server old)) {
       return () -> true;
     }
-    oldProcesses.add(old.member());
     moved += old.sessions();
     Map<ServerMember, Detour.Order> orders =
         ServerRestarts.detours(

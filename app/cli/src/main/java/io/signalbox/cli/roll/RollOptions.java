@@ -41,6 +41,10 @@ public final class RollOptions {
     return only == null || (only == Role.STORE) == node.isStore();
   }
 
+  boolean includesServers() {
+    return only != Role.STORE;
+  }
+
   Duration patience() {
     if (waitSeconds < 1) {
       throw new CommandFailure("--wait-seconds must be at least 1");

@@ -9,6 +9,7 @@ import io.signalbox.server.peers.RollCall;
 import io.signalbox.server.peers.ServerReport;
 import io.signalbox.server.peers.Servers;
 import io.signalbox.server.schema.Tables;
+import io.signalbox.server.schema.cluster.Roster;
 import io.signalbox.server.schema.sessions.ServerMember;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a server may stop, and steers its clients when it does. It belongs to one loop, and
@@ -25,14 +27,32 @@ import java.util.concurrent.CompletableFuture;
  * @param network the one between nodes
  */
 public record ServerRestarts(Loop loop, Store store, Network network) {
-  /** The longest that the Java client sleeps before it tries its next address. */
-  private static final int ATTEMPT_MILLIS = 1000;
+  /**
+   * The longest that the Java client sleeps before an attempt. That is behind one address, which no
+   * server can tell from a list of all.
+   */
+  private static final int ATTEMPT_MILLIS = 2000;
+
+  /** A balancer may try the stopped server for so long before it hangs up. */
+  private static final int STOPPED_SERVER_MILLIS = 3000;
+
+  /** Behind one address kazoo doubles its pause at each, which soon outgrows any timeout. */
+  private static final int MAX_DETOURS = 6;
 
   /** Clients are steered to a server until it has this much of what each would have anyway. */
   private static final double MAX_SHARE = 1.25;
 
-  /** One that has answered, named by its address for clients. */
-  public record Server(String name, ServerMember member, ServerReport.State state, int sessions) {
+  /**
+   * One that has answered, named by its address for clients.
+   *
+   * @param storeNode as in its {@link ServerReport}
+   */
+  public record Server(
+      String name,
+      ServerMember member,
+      ServerReport.State state,
+      int sessions,
+      @Nullable String storeNode) {
     boolean serves() {
       return state == ServerReport.State.SERVING;
     }
@@ -56,7 +76,7 @@ public record ServerRestarts(Loop loop, Store store, Network network) {
 
     /** Why its clients would have nowhere to go. One that serves nobody may always stop. */
     public Optional<String> objectionToStopping(String name) {
-      if (find(name).map(it -> !it.serves()).orElseGet(() -> !ticks(name))) {
+      if (find(name).map(it -> !it.serves()).orElseGet(() -> processOf(name).isEmpty())) {
         return Optional.empty();
       }
       List<ServerMember> others =
@@ -73,9 +93,17 @@ public record ServerRestarts(Loop loop, Store store, Network network) {
           .filter(_ -> homeless > 0);
     }
 
-    private boolean ticks(String name) {
-      return listed.roster().entries().stream()
-          .anyMatch(it -> it.name().equals(name) && listed.members().contains(it.member()));
+    /** The process that goes by this name, if it answers or at least ticks. */
+    public Optional<ServerMember> processOf(String name) {
+      return find(name)
+          .map(Server::member)
+          .or(
+              () ->
+                  listed.roster().entries().stream()
+                      .filter(it -> it.name().equals(name))
+                      .map(Roster.Entry::member)
+                      .filter(listed.members()::contains)
+                      .findAny());
     }
   }
 
@@ -115,12 +143,18 @@ public record ServerRestarts(Loop loop, Store store, Network network) {
       }
     }
     // Whatever the order of its addresses, a client is served again in half its timeout.
-    int attempts = others.size() - orders.size() + 2;
+    int detours = Math.min(MAX_DETOURS, others.size() - orders.size());
+    int awayMillis = (detours + 2) * ATTEMPT_MILLIS + STOPPED_SERVER_MILLIS;
     Detour.Order passOn =
         orders.isEmpty()
             ? Detour.Order.NONE
-            : new Detour.Order(leaving.member.id(), 2 * attempts * ATTEMPT_MILLIS);
-    others.forEach(it -> orders.putIfAbsent(it.member, passOn));
+            : new Detour.Order(leaving.member.id(), 2 * awayMillis);
+    others.reversed().stream()
+        .filter(it -> !orders.containsKey(it.member))
+        .limit(detours)
+        .toList()
+        .forEach(it -> orders.put(it.member, passOn));
+    others.forEach(it -> orders.putIfAbsent(it.member, Detour.Order.NONE));
     return orders;
   }
 
@@ -133,7 +167,8 @@ public record ServerRestarts(Loop loop, Store store, Network network) {
                         it.getValue().name(),
                         it.getKey(),
                         it.getValue().givenReport().state(),
-                        it.getValue().givenReport().connections()))
+                        it.getValue().givenReport().connections(),
+                        it.getValue().givenReport().storeNode()))
             .sorted(Comparator.comparingInt(Server::sessions).thenComparing(Server::name))
             .toList();
     return new Look(servers, listed.roster().missingFrom(replies.byServer().keySet()), listed);

@@ -213,11 +213,13 @@ public final class ConnectionRegistry {
    * Tells every connection to {@linkplain Ending#MOVE move}, evenly over the given time at most.
    * Until its turn comes each is served as ever.
    *
+   * @param notice the time before that begins
    * @param done runs once all have closed, which without a store may be never
    */
-  public void shed(Duration time, Runnable done) {
+  public void shed(Duration notice, Duration time, Runnable done) {
     toShed = new LinkedHashSet<>(connections);
-    shedSome(toShed, loop.nowNanos() + time.toNanos(), done);
+    long beginNanos = loop.nowNanos() + notice.toNanos();
+    shedSome(toShed, beginNanos, beginNanos + time.toNanos(), done);
   }
 
   /**
@@ -253,16 +255,20 @@ public final class ConnectionRegistry {
     return hasDrainCutOffCalls;
   }
 
-  private void shedSome(SequencedSet<ManagedConnection> toShed, long endNanos, Runnable whenEmpty) {
+  private void shedSome(
+      SequencedSet<ManagedConnection> toShed, long beginNanos, long endNanos, Runnable whenEmpty) {
     long ticksLeft = Math.max(1, (endNanos - loop.nowNanos()) / SHEDDING_TICK.toNanos());
-    long share = Math.max(MIN_SHED_A_TICK, Math.ceilDiv(toShed.size(), ticksLeft));
+    long share =
+        loop.nowNanos() - beginNanos < 0
+            ? 0
+            : Math.max(MIN_SHED_A_TICK, Math.ceilDiv(toShed.size(), ticksLeft));
     for (long shed = 0; shed < share && !toShed.isEmpty(); shed++) {
       toShed.removeFirst().end(Ending.MOVE);
     }
     if (connections.isEmpty() && drainHolds.isEmpty()) {
       whenEmpty.run();
     } else {
-      loop.schedule(SHEDDING_TICK, () -> shedSome(toShed, endNanos, whenEmpty));
+      loop.schedule(SHEDDING_TICK, () -> shedSome(toShed, beginNanos, endNanos, whenEmpty));
     }
   }
 }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param reads how many it has answered since it started, in the buckets of {@code Latencies}
  * @param delays the same for the waits of those that a limit held back. A server of 0.5 gives none.
  * @param hotReads empty, as is the next. A server of 0.3 fails on a report without them.
+ * @param storeNode the address of the one in its process, or empty if there is none. A server of
+ *     0.6 does not say.
  */
 public record ServerReport(
     String version,
@@ -28,7 +30,8 @@ public record ServerReport(
     long[] writes,
     long @Nullable [] delays,
     Map<String, Double> hotReads,
-    Map<String, Double> hotWrites) {
+    Map<String, Double> hotWrites,
+    @Nullable String storeNode) {
 
   public enum State {
     SERVING,
@@ -43,7 +46,8 @@ public record ServerReport(
       long startedNanos,
       long nowNanos,
       ServerStatus status,
-      ClientStats clientStats) {
+      ClientStats clientStats,
+      @Nullable String storeNode) {
     return new ServerReport(
         version,
         Release.CURRENT,
@@ -57,7 +61,8 @@ public record ServerReport(
         clientStats.writes().buckets(),
         clientStats.delays().buckets(),
         Map.of(),
-        Map.of());
+        Map.of(),
+        storeNode);
   }
 
   public long[] knownDelays() {

@@ -156,6 +156,36 @@ class RollTest {
     }
   }
 
+  @Test
+  void aServerNamesTheStoreNodeInItsProcessThoughTheyShareNoAddress() throws Exception {
+    String other = "--set=server.peer-host=127.0.0.2";
+    try (LocalCluster cluster = LocalCluster.up(directory, 3, 0, "--combined", other)) {
+      cluster.stop("store-3");
+
+      String server = cluster.connectString().split(",", -1)[0].replace("127.0.0.1", "127.0.0.2");
+      assertThat(mayStop(server).output())
+          .contains("No, the server", "the store node in its process may not");
+    }
+  }
+
+  @Test
+  void noServerIsRestartedBesideAMissingOneOrSkipped() throws Exception {
+    String balancer = "server.proxy-protocol-from=10.0.0.1";
+    try (LocalCluster cluster = LocalCluster.up(directory, 1, 3, balancer)) {
+      String pid = cluster.pid("server-1");
+      cluster.kill("server-3");
+
+      Launcher.Result refused = cluster.local("roll", "--only=server", "--wait-seconds=3");
+      assertThat(refused.status()).isEqualTo(1);
+      assertThat(refused.output()).contains("no answer from the server " + cluster.server(3));
+      assertThat(cluster.pid("server-1")).isEqualTo(pid);
+
+      cluster.start("server-3");
+      assertThat(cluster.local("roll", "--only=server").orThrow()).contains("Restarted 3 nodes");
+      assertThat(cluster.log("server-1")).contains("move to other servers within 12000 ms");
+    }
+  }
+
   private Launcher.Result mayStop(String node) {
     return Launcher.run("may-stop", "--dir", directory, node);
   }
