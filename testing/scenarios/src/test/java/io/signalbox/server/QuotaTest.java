@@ -122,6 +122,59 @@ class QuotaTest {
     assertThat(rig.keys(key -> key.matches("[quU].*"))).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"countHardLimit=4", "byteHardLimit=5"})
+  void aPipelinedWriteHasTheRoomThatTheOneAheadHasFreed(String limit) {
+    client.make("/q/0", "/q/1");
+    client.must(create("/q/0/job", new byte[5], PERSISTENT));
+    setQuota(limit);
+    rig.runFor(Duration.ofSeconds(3));
+
+    for (int round = 0; round < 50; round++) {
+      int freeing = client.send(delete("/q/%d/job".formatted(round % 2)));
+      rig.runFor(Duration.ofNanos(20_000L * round));
+      client.must(create("/q/%d/job".formatted(1 - round % 2), new byte[5], PERSISTENT));
+      assertThat(client.reply(freeing).error()).isEqualTo(OK);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefusalIsTakenBackIfAnotherMakesRoomBeforeItsZxid(boolean isSet) {
+    client.must(create("/q/a", new byte[5], PERSISTENT), create("/q/b", PERSISTENT));
+    setQuota("byteHardLimit=5");
+    rig.runFor(Duration.ofSeconds(3));
+    ModelStore.Hold hold = rig.store.holdNext(Rig.writesFor(client));
+    int xid = client.send(isSet ? set("/q/b", "12345") : create("/q/c", new byte[5], PERSISTENT));
+    rig.await(hold::hasCaught);
+    // After this move the usage is the same, but the set grows nothing.
+    other.must(isSet ? multi(set("/q/a", ""), set("/q/b", "54321")) : delete("/q/a"));
+    hold.release();
+
+    assertThat(client.reply(xid).error()).isEqualTo(OK);
+  }
+
+  @Test
+  void aRefusalDoesNotStarveWhileOthersDrainTheSubtree() {
+    plant(12, 2000);
+    setQuota("countHardLimit=10");
+    rig.runFor(Duration.ofSeconds(3));
+    List<Hammer> hammers = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      String own = "/q/" + i + "/";
+      hammers.add(new Hammer(rig, i % 3, n -> delete(own + n)));
+    }
+    Hammer refused = new Hammer(rig, 0, _ -> create("/q/new", PERSISTENT));
+    hammers.add(refused);
+
+    Hammer.run(rig, hammers, Duration.ofSeconds(1));
+    Hammer.settle(rig, hammers);
+
+    assertThat(refused.replies).hasSizeGreaterThan(50).allMatch(it -> it.error() == QUOTA_EXCEEDED);
+    assertThat(hammers).allMatch(it -> it.longestWait.toMillis() < 200);
+    assertThat(hammers.getFirst().replies).hasSizeGreaterThan(50).allMatch(it -> it.error() == OK);
+  }
+
   @Test
   void clickHouseGetsAnErrorThatItKnows() {
     setQuota("count=-1,bytes=-1=;countHardLimit=1");

@@ -19,7 +19,9 @@ import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.config.ServerSettings;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +46,41 @@ class ReapingTest {
     assertThat(client.events()).containsExactly("DELETED /used", "CHILDREN_CHANGED /");
     assertThat(client.call(list("/", false)).children())
         .containsExactlyInAnyOrder("zookeeper", "unused", "busy");
+    assertThat(candidates()).isEmpty();
+  }
+
+  @Test
+  void aContainerWhoseOldGraceEndsAsItsLastChildIsReapedGetsANewOne() {
+    client.must(Client.addWatch("/", true));
+    rig.server(1).kill();
+    rig.server(2).kill();
+    // On slow disks all slices that are due are read at one version.
+    rig.store.setSyncTime(ofMillis(150));
+    Map<String, String> leases = new HashMap<>();
+    Map<String, Duration> gone = new HashMap<>();
+    for (int tick = 0; tick < 400; tick++) {
+      if (tick < 240) {
+        String path = "/c" + tick;
+        leases.put(path, path + "/lease-" + tick * tick % 97);
+        client.send(
+            Client.multi(
+                container(path),
+                Client.withTtl(leases.get(path), ofSeconds(3)),
+                create(path + "/note", PERSISTENT),
+                delete(path + "/note")));
+      }
+      // A busy loop takes the pages of several slices in one turn, and so in one transaction.
+      rig.server(0).process().pause();
+      rig.runFor(ofMillis(100));
+      rig.server(0).process().resume();
+      rig.runFor(Duration.ofNanos(50_000));
+      client.events().forEach(it -> gone.putIfAbsent(it, rig.now()));
+    }
+
+    leases.forEach(
+        (path, lease) ->
+            assertThat(gone.get("DELETED " + path).minus(gone.get("DELETED " + lease)))
+                .isGreaterThan(ofSeconds(2)));
     assertThat(candidates()).isEmpty();
   }
 

@@ -32,6 +32,8 @@ import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.proto.CreateRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A subtree goes in one transaction, or stays whole. */
 class RemoveRecursiveTest {
@@ -196,6 +198,88 @@ class RemoveRecursiveTest {
 
     assertThat(client.reply(xid).error()).isEqualTo(NOT_EMPTY);
     assertThat(rig.store.counts().aborts()).isEqualTo(aborts);
+  }
+
+  @Test
+  void thatRefusalIsTakenBackIfTheSubtreeShrinksBeforeItsZxid() {
+    client.make("/t", "/t/a", "/t/a/b", "/t/a/c");
+    var hold = rig.store.holdNext(Rig.writesFor(client));
+    int xid = client.send(removeRecursive("/t", 3));
+    rig.await(hold::hasCaught);
+    other.must(delete("/t/a/c"));
+    hold.release();
+
+    assertThat(client.reply(xid).error()).isEqualTo(OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 150, 250})
+  void aQuietSubtreeIsNotBlamedForWhatAnotherStepLoses(int delayMillis) {
+    client.make("/log", "/t", "/t/a", "/t/a/b");
+    rig.server(0).handles().forEach(it -> it.setExtraDelay(Duration.ofMillis(delayMillis)));
+
+    int xid = client.send(multi(create("/log/n-", SEQUENTIAL), removeRecursive("/t", 9)));
+    while (!client.hasReply(xid) && client.isConnected()) {
+      other.send(create("/log/n-", SEQUENTIAL));
+      rig.runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(other.call(exists("/t", false)).error()).isEqualTo(NO_NODE);
+  }
+
+  @Test
+  void onlyTheSubtreeThatKeepsChangingIsBlamed() {
+    client.make("/quiet", "/quiet/a", "/t", "/t/a", "/t/a/b");
+
+    int xid = client.send(multi(removeRecursive("/quiet", 9), removeRecursive("/t", -1)));
+    abortByCreatesUntilAnswered(xid, () -> {});
+
+    assertThat(client.reply(xid).stepErrors()).containsExactly(0, NOT_EMPTY.code());
+  }
+
+  @Test
+  void anEarlierStepThatFailsAtItsZxidGivesItsOwnError() {
+    client.make("/flag", "/t", "/t/a", "/t/a/b");
+    int xid = client.send(multi(Client.check("/flag", 0), removeRecursive("/t", -1)));
+
+    abortByCreatesUntilAnswered(xid, () -> other.must(delete("/flag")));
+
+    assertThat(client.reply(xid).stepErrors()).startsWith(NO_NODE.code());
+  }
+
+  /** The task runs just before an attempt commits that leaves the subtree alone. */
+  private void abortByCreatesUntilAnswered(int xid, Runnable beforeRefusal) {
+    Duration deadline = rig.now().plusSeconds(5);
+    boolean[] removes = {true};
+    while (removes[0] && !client.hasReply(xid) && rig.now().compareTo(deadline) < 0) {
+      var hold =
+          rig.store.holdNext(
+              it -> {
+                removes[0] = !Rig.writesFor(client).test(it) || Rig.touching("/t/a/b").test(it);
+                return Rig.writesFor(client).test(it);
+              });
+      rig.await(() -> hold.hasCaught() || client.hasReply(xid));
+      if (removes[0]) {
+        other.must(create("/t/a/n-", SEQUENTIAL));
+      } else {
+        beforeRefusal.run();
+      }
+      hold.release();
+    }
+    assertThat(rig.now()).isLessThan(deadline);
+  }
+
+  @Test
+  void onlyTheSubtreeThatIsTooLargeForTheStoreIsBlamed() {
+    client.makeDirectory("/t", 9000);
+    client.makeDirectory("/small", 2);
+    rig.store.refuseWhatMayBeTooLarge();
+
+    assertThat(
+            client
+                .call(multi(removeRecursive("/small", -1), removeRecursive("/t", -1)))
+                .stepErrors())
+        .containsExactly(0, NOT_EMPTY.code());
   }
 
   @Test

@@ -63,6 +63,22 @@ class ReserveTest {
   }
 
   @Test
+  void aSessionWithAllTheEphemeralsThatItMayHaveSwapsOneInAPipeline() {
+    neighbour.must(Client.times(128, i -> create("/apps/good/" + i, Client.EPHEMERAL)));
+    fill();
+
+    assertThat(
+            neighbour.outcomes(
+                create("/apps/good/more", Client.EPHEMERAL),
+                Client.delete("/apps/good/0"),
+                create("/apps/good/new", Client.EPHEMERAL),
+                Client.delete("/apps/good/1"),
+                create("/apps/good/newer", Client.EPHEMERAL),
+                create("/apps/good/more", Client.EPHEMERAL)))
+        .containsExactly(SYSTEM_ERROR, OK, OK, OK, OK, SYSTEM_ERROR);
+  }
+
+  @Test
   void theServerThatSawTheFloodTakesOthersWritesFromTheFirstMoment() {
     grow(hog, "/apps/hog/blobs/", 200);
     rig.store.setFull(true);

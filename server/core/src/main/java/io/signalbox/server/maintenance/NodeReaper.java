@@ -242,7 +242,8 @@ public final class NodeReaper {
       reaps = false;
       // A tree that is being loaded must stay as it is until it has been verified.
       if (txn.view().get(txn.tables().importLock().state()).isLocked()
-          || !txn.view().get(candidates.inPlaceOf(candidate)).contains(candidate)) {
+          || !txn.view().get(candidates.inPlaceOf(candidate)).contains(candidate)
+          || reap.hasJustLostChild(txn)) {
         return;
       }
       candidates.dependOn(candidate, txn.builder());

@@ -55,11 +55,6 @@ record BatchPlan(
     return new BatchPlan(List.of(new Refusal(reply)), List.of(), weightBytes, false);
   }
 
-  /** For one call that cannot be carried out within the limits of a transaction. */
-  BatchPlan refusedAsTooLarge() {
-    return refused(operations.getFirst().tooLarge());
-  }
-
   /** Whether its calls do not tell how much it reads. */
   boolean isOpenEnded() {
     for (int i = 0; i < operations.size(); i++) {

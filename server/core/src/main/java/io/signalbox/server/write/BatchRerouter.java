@@ -1,7 +1,9 @@
 package io.signalbox.server.write;
 
 import io.signalbox.protocol.Call;
+import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.OpCode;
+import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.sessions.Receipt;
@@ -28,9 +30,6 @@ final class BatchRerouter implements Consumer<BatchResult> {
    * be read while a version lasts.
    */
   private static final int MIN_TICKS_TO_REFUSE = 200;
-
-  /** Less for a subtree that others keep changing, since its client can delete it in pieces. */
-  private static final int MIN_TICKS_TO_REFUSE_SUBTREE = 15;
 
   /** No execution counts for more, since it may have spent its time in a queue. */
   private static final int MAX_TICKS_OF_A_FAILURE = MIN_TICKS_TO_REFUSE / 2;
@@ -146,7 +145,7 @@ final class BatchRerouter implements Consumer<BatchResult> {
     sentAtTick = router.ticks();
     if (isHopeless) {
       // The refusal has a receipt, so it cannot commit as well as an earlier attempt.
-      executeHere(BatchPlan.of(batch.calls()).refusedAsTooLarge());
+      executeHere(BatchPlan.of(batch.calls()).refused(Reply.refusal(ErrorCode.BAD_ARGUMENTS)));
     } else if (route instanceof Route.Owned owned) {
       owner =
           mayBeForwarded()
@@ -193,11 +192,6 @@ final class BatchRerouter implements Consumer<BatchResult> {
   }
 
   private boolean isHopeless() {
-    if (fruitlessTicks >= MIN_TICKS_TO_REFUSE_SUBTREE
-        && batch.calls().size() == 1
-        && BatchPlan.of(batch.calls()).isOpenEnded()) {
-      return true;
-    }
     // A heavy pipeline may have been cut down to a call that is light.
     return fruitlessTicks >= MIN_TICKS_TO_REFUSE
         && (whole.calls().size() == 1 ? isHeavy : BatchPlan.of(batch.calls()).isWideMulti());

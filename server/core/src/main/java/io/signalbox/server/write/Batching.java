@@ -1,6 +1,8 @@
 package io.signalbox.server.write;
 
 import io.signalbox.protocol.Call;
+import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.flow.Account;
@@ -27,7 +29,8 @@ import java.util.List;
  *   <li>It ends before a read {@linkplain #endsBeforeRead of a busy node}, or {@linkplain
  *       #endsBefore of large data or of usage, or in a full store}, or {@linkplain
  *       #endsBeforeUnearned amid refusals}.
- *   <li>It ends before a call that {@linkplain #endsBeforeSecondOwner needs a second owner}.
+ *   <li>It ends before a call that {@linkplain #endsBeforeSecondOwner needs a second owner}, or
+ *       {@linkplain #endsBeforeRefusal may lack only the room that it has freed}.
  *   <li>A call that {@linkplain #changesQuota changes a quota} goes alone.
  *   <li>Its {@linkplain #firstAlone first call goes alone} if the whole has been refused.
  * </ul>
@@ -158,6 +161,14 @@ public final class Batching {
    */
   static boolean endsBeforeUnearned(Call call, int replyBytes) {
     return call.request() instanceof Request.Read && replyBytes > MAX_UNEARNED_REPLY_BYTES;
+  }
+
+  /**
+   * Whether a batch that has made changes ends before a call that has been executed. A full store's
+   * reserve knows only of room that has been freed by a commit.
+   */
+  static boolean endsBeforeRefusal(Call call, Reply reply, TreeTransaction txn) {
+    return txn.refusesGrowth() && reply.refuses(call.request(), ErrorCode.SYSTEM_ERROR);
   }
 
   /** Such a call's survey must see the calls before it, and its limit must judge those after. */

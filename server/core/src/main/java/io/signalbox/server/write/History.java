@@ -19,8 +19,12 @@ final class History {
   /** After failing for this long it goes back to its origin, which knows if it is still wanted. */
   private static final Duration MAX_RETRY_TIME = Duration.ofSeconds(2);
 
+  /** Time enough to tell that a subtree keeps changing, and to say so, on a slow link too. */
+  private static final Duration MAX_SUBTREE_TIME = Duration.ofSeconds(15);
+
   private int attempts = 1;
   private int conflicts;
+  private int lostRefusals;
   private OptionalLong failingSinceNanos = OptionalLong.empty();
   private long abortedVersion = NEVER_ABORTED;
   private long due = Holds.NEVER;
@@ -50,8 +54,14 @@ final class History {
     }
   }
 
-  void noteConflict() {
+  void noteConflict(boolean wasRefusedByQuota) {
     conflicts++;
+    lostRefusals += wasRefusedByQuota ? 1 : 0;
+  }
+
+  /** How many of its attempts that a quota had refused have been aborted. */
+  int lostRefusals() {
+    return lostRefusals;
   }
 
   /** It has met a hold at this version. */
@@ -80,9 +90,10 @@ final class History {
   /**
    * However slow its attempts are, a batch with no owner has those that show which marks it needs.
    */
-  boolean allowsAnother(Route route, long nowNanos) {
+  boolean allowsAnother(Route route, boolean isSubtreeAtFault, long nowNanos) {
     failingSinceNanos = OptionalLong.of(failingSinceNanos.orElse(nowNanos));
-    return nowNanos - failingSinceNanos.getAsLong() < MAX_RETRY_TIME.toNanos()
+    Duration limit = isSubtreeAtFault ? MAX_SUBTREE_TIME : MAX_RETRY_TIME;
+    return nowNanos - failingSinceNanos.getAsLong() < limit.toNanos()
         || (route instanceof Route.Anywhere
             && conflicts == attempts
             && conflicts <= RoutingDecision.CONFLICTS_TO_MARK_PARENT);

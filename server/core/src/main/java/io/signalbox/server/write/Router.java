@@ -103,6 +103,8 @@ public final class Router {
     List<NodeAccess> accesses = NodeAccess.of(calls);
     List<NodeAccess> earlier = NodeAccess.of(ahead);
     return guessRoute(accesses) instanceof Route.Anywhere
+        // The reserve would then refuse a call on what it knew before those ahead.
+        && !context.transactionRunner().reserve().backlog().isFull()
         && !NodeAccess.collide(earlier, accesses)
         && !NodeAccess.concernQuotas(earlier)
         && !NodeAccess.concernQuotas(accesses);

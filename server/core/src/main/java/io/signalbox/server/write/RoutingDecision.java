@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * node that keeps being deleted loses its mark, so whoever loses to that marks its parent.
  *
  * <p>Writers can also meet at a quota's room, with no node in common. They mark the node that holds
- * its limits, and all who may grow what it limits honour that.
+ * its limits, and all who may grow what it limits honour that. A refusal also loses to those who
+ * free room. Its mark is whole, so that they honour it too, and is left to lapse.
  *
  * @param calls how many of the batch's calls go together
  * @param route where they may run
@@ -60,6 +61,9 @@ record RoutingDecision(
    * longer depends on them.
    */
   static final int CONFLICTS_TO_MARK_PARENT = 3;
+
+  /** A refusal that has lost once is usually one no more. */
+  private static final int LOST_REFUSALS_TO_MARK_QUOTA = 2;
 
   /** Ancestors above the parents that one decision may read, since no allowance covers them. */
   private static final int MAX_STEPS_UP = 128;
@@ -139,7 +143,7 @@ record RoutingDecision(
             return of(metOthers, access.call(), needed, clusterView);
           }
           needed = needed == null ? new Chain<>() : needed;
-          need(limits, txn.stored(limits), false, needed);
+          need(limits, txn.stored(limits), isStarvingRefusal(history), needed);
         }
       }
     }
@@ -175,13 +179,22 @@ record RoutingDecision(
       @Nullable History history,
       ClusterView clusterView,
       TreeTransaction txn) {
-    if (!quota.restricts(access.possibleGrowth())) {
+    boolean grows = quota.restricts(access.possibleGrowth());
+    if (!grows && !(quota.isHard() && access.role() == NodeAccess.Role.REMOVES)) {
       return null;
     }
     String path = Quotas.limitsNodeOf(quota.path());
     Node limits = txn.stored(path);
-    boolean keepsLosing = history != null && history.conflicts() >= CONFLICTS_TO_MARK_PARENT;
-    return limits.exists() && (keepsLosing || limits.liveMark(clusterView) != null) ? path : null;
+    ContentionMark mark = limits.liveMark(clusterView);
+    boolean keepsLosing =
+        isStarvingRefusal(history)
+            || (history != null && history.conflicts() >= CONFLICTS_TO_MARK_PARENT);
+    boolean mustGo = grows ? keepsLosing || mark != null : mark != null && mark.whole();
+    return limits.exists() && mustGo ? path : null;
+  }
+
+  private static boolean isStarvingRefusal(@Nullable History history) {
+    return history != null && history.lostRefusals() >= LOST_REFUSALS_TO_MARK_QUOTA;
   }
 
   /** Only the nearest ancestor that has stayed shows that a node has come and gone. */
@@ -252,7 +265,8 @@ record RoutingDecision(
         moves = with(moves, path, wanted);
       } else if (mark.versionstamp() <= clusterView.agingThrough()
           && colocates == mark.colocated()
-          && (colocates || mark.whole() || metOthers)) {
+          && (colocates || mark.whole() || metOthers)
+          && !(mark.whole() && !need.isWhole && Quotas.limitedBy(path).isPresent())) {
         renewals = with(renewals, path, wanted);
       }
     }

@@ -32,7 +32,7 @@ public record Quota(String path, Usage soft, Usage hard) {
     return "count=" + Math.max(0, usage.nodes()) + ",bytes=" + Math.max(0, usage.bytes());
   }
 
-  boolean isHard() {
+  public boolean isHard() {
     return !hard.equals(NO_LIMITS);
   }
 

@@ -61,10 +61,18 @@ public final class QuotaCache {
     return logged;
   }
 
-  /** Asks ahead of need for the quotas that a change to the path counts against. */
+  /**
+   * Asks ahead of need for the quotas that a change to the path counts against, and for the nodes
+   * whose marks say where those who meet at a hard limit must go.
+   */
   public void wantLimits(String path, ReadView view) {
     if (!isCurrent) {
       over(path, view);
+    }
+    for (Quota quota : index.over(path)) {
+      if (quota.isHard()) {
+        view.wantNode(Quotas.limitsNodeOf(quota.path()));
+      }
     }
   }
 
@@ -79,7 +87,6 @@ public final class QuotaCache {
       if (quota.isHard()) {
         needsFreshVersion = true;
         tables.quotas().wantUsage(quota.path(), view);
-        view.wantNode(Quotas.limitsNodeOf(quota.path()));
       }
     }
     return needsFreshVersion;

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>That takes a fresh read version, so a transaction at an older one conflicts on the usage that
  * it went by. At any version it conflicts with a change to the limits, which it may not have seen.
- * A request that keeps losing to such changes has them wait
+ * A refusal always conflicts on the count that forbade it, so that it is still true at its zxid. A
+ * request that keeps losing to changes of the limits has them wait
  * (journal/bugs/capacity/bug-a-new-quota-misses-writes-under-way.md).
  */
 public final class QuotaLedger {
@@ -61,6 +62,11 @@ public final class QuotaLedger {
   /** The paths of the quotas whose usage decided something. */
   private Set<String> consulted = Set.of();
 
+  /** The paths of those that have had no room for a node, and for bytes. */
+  private Set<String> lackedNodes = Set.of();
+
+  private Set<String> lackedBytes = Set.of();
+
   /** The top level of the first path whose change was held against the quotas, and any others. */
   private @Nullable String topLevel;
 
@@ -70,6 +76,7 @@ public final class QuotaLedger {
   private int newQuotas;
   private int countingSteps;
   private boolean claimsAllRoom;
+  private boolean lackedQuotas;
 
   public QuotaLedger(ReadView view, QuotaCache cache) {
     this.view = view;
@@ -80,13 +87,19 @@ public final class QuotaLedger {
   /** Whether a hard limit forbids the change from one state of a path to another. It may miss. */
   public boolean refuses(String path, Node before, Node after) {
     if (!before.exists() && Quotas.limitedBy(path).orElse(null) instanceof String limited) {
-      return limited.length() > Quotas.MAX_PATH_CHARS
-          || cache.count(view) + newQuotas >= Quotas.MAX_QUOTAS;
+      boolean areTooMany = cache.count(view) + newQuotas >= Quotas.MAX_QUOTAS;
+      lackedQuotas |= areTooMany;
+      return areTooMany || limited.length() > Quotas.MAX_PATH_CHARS;
     }
     for (Quota stored : over(path)) {
       Quota quota = ownLimits.getOrDefault(stored.path(), stored);
       Usage change = Usage.of(after).minus(Usage.of(before));
       if (quota.restricts(change) && quota.refuses(change, usage(quota.path()))) {
+        if (quota.refuses(new Usage(change.nodes(), 0), usage(quota.path()))) {
+          lackedNodes = with(lackedNodes, quota.path());
+        } else {
+          lackedBytes = with(lackedBytes, quota.path());
+        }
         return true;
       }
     }
@@ -211,6 +224,12 @@ public final class QuotaLedger {
     }
     if (!view.isFresh() && !consulted.isEmpty()) {
       consulted.forEach(path -> table.dependOnUsage(path, into));
+    } else if (!consulted.isEmpty()) {
+      lackedNodes.forEach(path -> table.dependOnNodes(path, into));
+      lackedBytes.forEach(path -> table.dependOnBytes(path, into));
+    }
+    if (lackedQuotas) {
+      table.dependOnList(into);
     }
   }
 

@@ -62,11 +62,6 @@ public final class KeeperNodes {
     }
 
     @Override
-    public Reply tooLarge() {
-      return write.tooLarge();
-    }
-
-    @Override
     public boolean isOpenEnded() {
       return write.isOpenEnded();
     }

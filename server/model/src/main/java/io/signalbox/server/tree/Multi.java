@@ -43,26 +43,13 @@ record Multi(Request.Multi request, List<Operation> steps) implements Operation 
     return Reply.ofMulti(request.steps(), results);
   }
 
-  /** A recursive remove takes the blame, since its client then deletes in pieces. */
-  @Override
-  public Reply tooLarge() {
-    int step = firstOpenEnded();
-    return step < 0
-        ? Operation.super.tooLarge()
-        : Reply.ofFailedMulti(steps.size(), step, steps.get(step).tooLarge().error());
-  }
-
   @Override
   public boolean isOpenEnded() {
-    return firstOpenEnded() >= 0;
-  }
-
-  private int firstOpenEnded() {
     for (int i = 0; i < steps.size(); i++) {
       if (steps.get(i).isOpenEnded()) {
-        return i;
+        return true;
       }
     }
-    return -1;
+    return false;
   }
 }

@@ -1,6 +1,5 @@
 package io.signalbox.server.tree;
 
-import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.auth.Caller;
@@ -13,11 +12,6 @@ public interface Operation {
 
   /** Decides the reply, and makes the changes. An operation that refuses changes nothing. */
   Reply apply(TreeTransaction txn, Caller caller);
-
-  /** The reply if it cannot be carried out within the limits of a transaction. */
-  default Reply tooLarge() {
-    return Reply.refusal(ErrorCode.BAD_ARGUMENTS);
-  }
 
   /** Whether only the tree tells how many nodes it changes, so that its request is no measure. */
   default boolean isOpenEnded() {

@@ -29,6 +29,18 @@ public record Reap(String path) {
         .filter(node -> node.identity().lifespan().hasTtl() || node.children().created() > 0);
   }
 
+  /**
+   * Whether it is a container of which this transaction has reaped a child. That has left it a new
+   * candidate, in the place of any that the read view shows.
+   */
+  public boolean hasJustLostChild(TreeTransaction txn) {
+    Node stored = txn.stored(path);
+    return stored.exists()
+        && stored.identity().lifespan().isContainer()
+        && txn.peek(path).isSameNodeAs(stored)
+        && txn.peek(path).children().deleted() > stored.children().deleted();
+  }
+
   /** The node, if it has a long time to live. */
   public Optional<Node> longLived(TreeTransaction txn) {
     return Optional.of(txn.node(path, Aspect.EXISTENCE))

@@ -37,6 +37,10 @@ record SetData(Request.SetData request) implements Operation {
     int version = txn.versionSkips().nextVersion(node);
     Node changed = node.with(Node.Content.of(txn.zxid(), txn.nowMillis(), version, request.data()));
     ErrorCode room = txn.checkRoomFor(path, node, changed);
+    if (room == ErrorCode.QUOTA_EXCEEDED) {
+      // The growth was counted from the old length.
+      txn.node(path, Aspect.CONTENT);
+    }
     if (room != ErrorCode.OK) {
       return Reply.refusal(room);
     }

@@ -27,6 +27,7 @@ public final class Wants {
   Map<String, SequenceReservation> reservations;
   private final WatchFilter persistentWatches;
   private @Nullable Chain<NumberedNames> names;
+  private @Nullable SubtreeAttempts subtrees;
   private boolean needsFreshVersion;
 
   /**
@@ -56,6 +57,17 @@ public final class Wants {
   /** Before anything is decided: the layout at its read version, or at a later one. */
   public void goBy(SubscriberLayout current) {
     layout = current;
+  }
+
+  /** Before each run of a request that removes subtrees: what its earlier attempts have seen. */
+  public void goBy(SubtreeAttempts ofRequest) {
+    subtrees = ofRequest;
+    ofRequest.beginRun();
+  }
+
+  SubtreeAttempts subtrees() {
+    subtrees = subtrees == null ? new SubtreeAttempts() : subtrees;
+    return subtrees;
   }
 
   public ReadView view() {
@@ -135,11 +147,6 @@ public final class Wants {
       names.add(found);
     }
     return found;
-  }
-
-  /** For a decision that rests on something without conflicting on it. */
-  void freshVersion() {
-    needsFreshVersion = true;
   }
 
   /** The quotas that a change to the path counts against. */

@@ -55,4 +55,11 @@ public record NodeCounts(long nodes, long ephemerals) {
                 ? 0
                 : ByteBuffer.wrap(rows.getFirst().value()).order(LITTLE_ENDIAN).getLong());
   }
+
+  /**
+   * Makes the transaction conflict with the delete of any child of the node, but with no create.
+   */
+  public static void dependOnDeletesUnder(String path, TransactionBuilder into) {
+    into.dependOn(Keyspace.node(path, Keyspace.CHILDREN_DELETED));
+  }
 }

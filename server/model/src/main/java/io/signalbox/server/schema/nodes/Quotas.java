@@ -27,7 +27,7 @@ import java.util.Optional;
  * the quotas without reading anything.
  *
  * <p>A quota's {@link Usage} is the sum of several counters, to which writers add atomically. No
- * transaction that reads at a fresh version conflicts on them.
+ * transaction that reads at a fresh version conflicts on them, unless they have refused it.
  */
 public final class Quotas {
   /** With the next, this bounds the list that every loop holds: 6 MB at worst. */
@@ -148,6 +148,25 @@ public final class Quotas {
     for (int stripe = 0; stripe < STRIPES; stripe++) {
       into.dependOn(stripe(path, stripe).range());
     }
+  }
+
+  public void dependOnNodes(String path, TransactionBuilder into) {
+    dependOnCounter(path, Keyspace.NODES_USED, into);
+  }
+
+  public void dependOnBytes(String path, TransactionBuilder into) {
+    dependOnCounter(path, Keyspace.BYTES_USED, into);
+  }
+
+  private static void dependOnCounter(String path, char counter, TransactionBuilder into) {
+    for (int stripe = 0; stripe < STRIPES; stripe++) {
+      into.dependOn(Keyspace.usage(path, stripe, counter));
+    }
+  }
+
+  /** Makes a transaction conflict with a change to any quota. */
+  public void dependOnList(TransactionBuilder into) {
+    into.dependOn(marker);
   }
 
   /** Asks ahead of need for a quota's usage. */
