@@ -47,7 +47,9 @@ import io.signalbox.server.recovery.TransferFailure;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -151,6 +153,10 @@ public final class Signalbox {
   }
 
   private static void execute(CommandLine command, String[] arguments) {
+    if (refusalOfGarbled(arguments).orElse(null) instanceof String refusal) {
+      System.err.println("signalbox: " + refusal);
+      System.exit(CommandLine.ExitCode.SOFTWARE);
+    }
     int status =
         command
             .setCaseInsensitiveEnumValuesAllowed(true)
@@ -162,6 +168,17 @@ public final class Signalbox {
       status = CommandLine.ExitCode.SOFTWARE;
     }
     System.exit(status);
+  }
+
+  /** The JVM makes U+FFFD of the bytes that it cannot decode. */
+  static Optional<String> refusalOfGarbled(String[] arguments) {
+    return IntStream.range(0, arguments.length)
+        .filter(i -> arguments[i].contains("\uFFFD"))
+        .mapToObj(
+            i ->
+                "argument %d is not text in this locale's encoding (%s): set LC_ALL to a locale that fits it"
+                    .formatted(i + 1, System.getProperty("sun.jnu.encoding")))
+        .findFirst();
   }
 
   private static boolean printsAnswer(CommandLine parsed) {

@@ -91,9 +91,7 @@ public final class OpenArchive {
   /** A node's path as it was typed, less the slash that a directory's may end in. */
   public static String nodePath(String typed) {
     String path = typed.replaceFirst("(?<=[^/])/$", "");
-    if (path.contains("\uFFFD")) { // What the JVM makes of bytes that it cannot decode.
-      throw new CommandFailure("this locale cannot read '" + typed + "': set LC_ALL=C.UTF-8");
-    } else if (!Paths.isValid(path)) {
+    if (!Paths.isValid(path)) {
       throw new CommandFailure("'" + typed + "' is not a node's path, as /routes/north is");
     }
     return path;

@@ -88,9 +88,6 @@ final class SetCommand implements Runnable {
 
   private byte[] data(int maxBytes) {
     if (text != null && file == null) {
-      if (text.contains("\uFFFD")) { // What the JVM makes of bytes that it cannot decode.
-        throw new CommandFailure("this locale cannot read that text: give the data with --file");
-      }
       return text.getBytes(UTF_8);
     } else if (file == null || text != null) {
       throw new CommandFailure("give the data either as TEXT or with --file");

@@ -9,10 +9,11 @@ import org.junit.jupiter.api.Test;
 
 class OpenArchiveTest {
   @Test
-  void aPathThatTheLocaleHasGarbledIsBlamedOnThat() {
+  void aPathThatTheLocaleHasGarbledIsRefused() {
     String garbled = new String("/café".getBytes(UTF_8), US_ASCII);
 
     assertThat(OpenArchive.nodePath("/café/")).isEqualTo("/café");
-    assertThatThrownBy(() -> OpenArchive.nodePath(garbled)).hasMessageContaining("LC_ALL");
+    assertThatThrownBy(() -> OpenArchive.nodePath(garbled))
+        .hasMessageContaining("not a node's path");
   }
 }

@@ -164,6 +164,25 @@ class TenantsTest {
 
   @Test
   @Order(3)
+  void aNameSurvivesALocaleThatIsMissingAndIsRefusedInAnotherEncoding() throws Exception {
+    curators.getFirst().create().forPath("/routes/malmö");
+    String script =
+        """
+        unset LC_ALL LC_CTYPE
+        name=$(printf 'malm\\303\\266')
+        LANG=xx_XX.UTF-8 "$0" tree find /routes --name "$name" --dir "$1" | grep -cF "$name"
+        LANG=C.UTF-8 LC_TIME=xx_XX "$0" tree find /routes --name "$name" --dir "$1" | grep -cF "$name"
+        LANG=C.UTF-8 "$0" tree find /routes --name "$(printf 'malm\\366')" --dir "$1" 2>&1 | grep -c LC_ALL
+        """;
+
+    assertThat(
+            Programs.run(
+                Programs.command("sh", "-c", script, "../../bin/signalbox", cluster.directory())))
+        .isEqualToIgnoringNewLines("111");
+  }
+
+  @Test
+  @Order(3)
   void aNameThatIsNotAsciiSurvivesWithoutALocale() throws Exception {
     curators.getFirst().create().forPath("/routes/köln");
     // The shell makes the bytes, whatever locale this JVM has.
