@@ -83,6 +83,19 @@ class InterruptedRestoreTest implements Report {
     assertThat(regions.near().look(Occupancy::of).importLock().everLocked()).isFalse();
   }
 
+  @Test
+  void aBackupFromBeforeAServerRanIsRefusedThoughALaterMoveHasStoppedTheStore() {
+    backUp(1);
+    int server = regions.primary.startServer();
+    regions.primary.runFor(Duration.ofSeconds(1));
+    regions.primary.server(server).kill();
+    Move.stop(regions.far(), 7);
+
+    assertThatThrownBy(() -> restore(true)).hasMessageContaining("a server has run");
+
+    assertThat(regions.far().look(Failover::movedBy)).hasValue(7);
+  }
+
   /** It lies above its ceiling, so only a date tells how far a lost history can have come. */
   @Test
   void aSnapshotFromBeforeTheFirstServerJumpsOverWhatCameAfterIt() {

@@ -15,6 +15,10 @@ import java.util.random.RandomGenerator;
 /** The {@link Source} of a planned move: the store from which a backup was taken. */
 public final class OldStore implements Source<RuntimeException> {
   private static final String STOPPED = "The old store is stopped";
+  private static final long RANDOM_BITS = (1L << 24) - 1;
+
+  /** Odd, so that no two seeds have the same product. */
+  private static final long MIXER = 0x9E3779B97F4A7C15L;
 
   private final Optional<BackupNote> note;
   private final Iterable<Item> items;
@@ -70,8 +74,10 @@ public final class OldStore implements Source<RuntimeException> {
   private void stop(BlockingStore old, BackupNote.Source source) {
     Move.Standing standing = old.look(Move.Standing::in);
     if (!standing.move().equals(OptionalLong.of(source.move()))) {
-      requireUnused(standing.move().isPresent() || standing.activity() == source.activity());
-      Move move = Move.stop(old, random.nextLong(1, Long.MAX_VALUE));
+      long mark = markOf(source);
+      boolean isRepeated = standing.move().stream().anyMatch(it -> (it & ~RANDOM_BITS) == mark);
+      requireUnused(isRepeated || standing.activity() == source.activity());
+      Move move = Move.stop(old, mark | random.nextLong(1, RANDOM_BITS));
       comparison =
           () -> {
             move.during(() -> requireUnused(holdsJustTheItems(old)));
@@ -80,6 +86,15 @@ public final class OldStore implements Source<RuntimeException> {
     } else {
       report.say(STOPPED);
     }
+  }
+
+  /**
+   * The high bits of the ids of this backup's stops. The store has not served since such a stop,
+   * though a server that was started on it may have left a sign.
+   */
+  private long markOf(BackupNote.Source source) {
+    long seed = source.activity() ^ note.orElseThrow().begun().toEpochMilli();
+    return ((seed * MIXER) >>> 1) & ~RANDOM_BITS;
   }
 
   /** A server that wakes can commit a write before it gives any sign. */
@@ -114,6 +129,10 @@ public final class OldStore implements Source<RuntimeException> {
               + " --planned-move' where that store answers, or leave out --planned-move");
     } else if (source.move() == 0) {
       report.warnOf(problem + ". Its servers had all drained: never start one of them again");
+    } else {
+      report.warnOf(
+          "the old store does not answer. If it has been reopened since this backup, all that it"
+              + " has served since is missing");
     }
   }
 }
