@@ -40,7 +40,7 @@ import picocli.CommandLine.Parameters;
     exitCodeList = {
       "0:the list is whole, as far as the archive reaches",
       "1:there is no list, or it stops at a damaged file",
-      "3:the archive has a gap in that time, or ends before --to"
+      "3:the archive has a gap in that time, begins after --from, or ends before --to"
     })
 public final class HistoryCommand implements Callable<Integer> {
   private static final int INCOMPLETE = 3;
@@ -119,6 +119,10 @@ public final class HistoryCommand implements Callable<Integer> {
       out.flush();
     }
     System.err.printf("signalbox: %,d change%s; %s%n", listed, listed == 1 ? "" : "s", span);
+    boolean beginsLate = from != null && first.isBefore(archive.start());
+    if (beginsLate) {
+      TransferReport.warn("any changes before the archive's start are missing");
+    }
     boolean endsEarly =
         open.now().isAfter(archive.end()) && (to == null || last.isAfter(archive.end()));
     if (endsEarly) {
@@ -126,11 +130,12 @@ public final class HistoryCommand implements Callable<Integer> {
     }
     List<Gap> gaps = archive.gapsBetween(first.previous(), last);
     gaps.forEach(gap -> TransferReport.warn("changes are missing: the archive has " + gap));
-    return gaps.isEmpty() && !(endsEarly && to != null) ? 0 : INCOMPLETE;
+    return gaps.isEmpty() && !beginsLate && !(endsEarly && to != null) ? 0 : INCOMPLETE;
   }
 
   private void print(NodeChange change) {
-    if (change.effect() instanceof NodeChange.RulesSet) {
+    if (change.effect() instanceof NodeChange.RulesSet
+        || (change.effect() instanceof NodeChange.CounterRaised(long by) && by < 0)) {
       return;
     }
     if (listed++ == 0 && !json) {

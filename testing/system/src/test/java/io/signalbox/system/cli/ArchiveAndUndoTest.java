@@ -165,6 +165,9 @@ class ArchiveAndUndoTest {
             .filter(line -> line.contains("setData"))
             .toList();
     assertThat(lines).hasSize(sets).allMatch(line -> line.contains("0x%x".formatted(session)));
+    Launcher.Result early = Launcher.run("history", "--archive", archive, "/hot", "--from", "0x1");
+    assertThat(early.output()).contains("before the archive's start");
+    assertThat(early.status()).isEqualTo(3);
     assertThat(acknowledged).hasSizeGreaterThan(100);
     acknowledged.forEach(
         (version, zxid) -> assertThat(lines.get(version - 1)).contains("0x%x ".formatted(zxid)));
