@@ -9,9 +9,11 @@ import io.signalbox.data.snapshot.Inventory;
 import io.signalbox.server.auth.ZooKeeperPasswords;
 import io.signalbox.server.recovery.TransferFailure;
 import io.signalbox.server.schema.cluster.NameOffsets;
+import io.signalbox.server.schema.cluster.VersionSkips;
 import io.signalbox.server.schema.keys.ItemId;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.nodes.Lifespan;
+import io.signalbox.server.schema.nodes.SequentialName;
 import io.signalbox.server.schema.sessions.Passwords;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -63,6 +65,20 @@ final class Export implements Backup.Sink {
   /** ZooKeeper makes a sequential name of the counter alone. */
   void addToCounters(NameOffsets offsets) {
     items.replaceAll((_, item) -> ItemCounters.addOffset(item, offsets));
+  }
+
+  /** ZooKeeper would give a node the versions again that it may have had in lost history. */
+  void skipVersions(VersionSkips skips) {
+    items.replaceAll(
+        (_, item) -> {
+          Item raised = ItemCounters.withVersionsSkipped(item, skips);
+          if (raised != item) {
+            warnings.add(
+                "this tree has lost history, so versions that may have been used there are skipped."
+                    + " A write that names a version from before the export may be refused once");
+          }
+          return raised;
+        });
   }
 
   /** Has {@link #write} warn of a sequential counter that does not fit, and not refuse it. */
@@ -172,7 +188,8 @@ final class Export implements Backup.Sink {
     for (Item item : items.values()) {
       if (item instanceof Item.Node node
           && timeoutsMillis.containsKey(node.owner())
-          && Paths.looksNumbered(node.path())) {
+          && items.get(new ItemId.Path(Paths.parent(node.path()))) instanceof Item.Node parent
+          && SequentialName.isBelow(node.path(), parent.childrenCreated())) {
         queued.add(node.owner());
       }
     }

@@ -147,7 +147,10 @@ public final class ExportCommand implements Runnable {
 
   private Read readStore(Target target, Export into, TransferReport report) {
     long zxid = target.copyTo(into, report);
-    target.blocking().look(Timeline::in).ifPresent(it -> into.addToCounters(it.nameOffsets()));
+    if (target.blocking().look(Timeline::in).orElse(null) instanceof Timeline timeline) {
+      into.addToCounters(timeline.nameOffsets());
+      into.skipVersions(timeline.versionSkips());
+    }
     return new Read(zxid, Duration.ofMillis(target.blocking().look(Failover::embargoMillis)));
   }
 
@@ -179,6 +182,7 @@ public final class ExportCommand implements Runnable {
           CounterJump counterJump = plan.counterJump();
           RaisedItems items = new RaisedItems(reader.get(), plan, NameOffsets.NONE);
           items.forEachRemaining(into::add);
+          into.skipVersions(plan.timeline().versionSkips());
           if (!isRehearsal && plan.isWhole()) {
             try (var finder = new StoreFinder(cluster.configuration())) {
               OldStore old = finder.sourceOf(reader, report);

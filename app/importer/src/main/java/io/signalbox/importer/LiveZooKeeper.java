@@ -125,7 +125,7 @@ public final class LiveZooKeeper implements ZooKeeperTree {
               false,
               (code, _, _, names) -> {
                 if (Code.get(code) == Code.OK) {
-                  answer.complete(new Names(names.stream().sorted().toList(), false));
+                  answer.complete(new Names(names.stream().sorted().toList(), false, 0));
                 } else {
                   failed.accept(Code.get(code), path);
                 }

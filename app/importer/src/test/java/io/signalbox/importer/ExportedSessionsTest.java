@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.data.item.Item;
 import io.signalbox.server.auth.ZooKeeperPasswords;
+import io.signalbox.server.schema.cluster.NameOffsets;
+import io.signalbox.server.schema.cluster.VersionSkips;
 import io.signalbox.server.schema.nodes.Lifespan;
 import io.signalbox.server.schema.nodes.Nodes;
 import io.signalbox.server.schema.sessions.Passwords;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -70,9 +73,9 @@ class ExportedSessionsTest {
   void unlessItIsInAQueueAndThenNorIsAnyOtherThatIs() throws IOException {
     export.add(new Item.Session(8, true, 6000, ZooKeeperPasswords.of(8)));
     export.add(new Item.Session(9, true, 9000, ZooKeeperPasswords.of(9)));
-    export.add(node("/member", 9, Lifespan.UNLIMITED, 0));
-    export.add(node("/lock-0000000004", 8, Lifespan.UNLIMITED, 0));
-    export.add(node("/lock-0000000003", ID, Lifespan.UNLIMITED, 0));
+    export.add(node("/since-1799553600", 9, Lifespan.UNLIMITED, 0));
+    export.add(node("/lock-0000000002", 8, Lifespan.UNLIMITED, 0));
+    export.add(node("/lock-0000000001", ID, Lifespan.UNLIMITED, 0));
 
     assertThat(exportedTree(3).getSessions()).containsExactly(9L);
     assertThat(export.trustInOmittedLocks()).hasMillis(6000);
@@ -86,6 +89,17 @@ class ExportedSessionsTest {
 
     assertThat(tree.getContainers()).containsExactly("/queue");
     assertThat(tree.getNode("/queue").stat.getCversion()).isEqualTo(1003);
+  }
+
+  @Test
+  void versionsOfLostHistoryDoNotComeAgain() throws IOException {
+    export.add(node("/old", 0, Lifespan.UNLIMITED, 0));
+    export.skipVersions(
+        new VersionSkips(List.of(new VersionSkips.Skip(50, 1000)), NameOffsets.NONE));
+
+    var stat = exportedTree(1).getNode("/old").stat;
+
+    assertThat(List.of(stat.getVersion(), stat.getAversion())).containsOnly(1000);
   }
 
   @Test

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.signalbox.data.archive.When;
+import io.signalbox.data.snapshot.BackupNote;
 import io.signalbox.data.snapshot.BackupReader;
 import io.signalbox.data.snapshot.BackupWriter;
 import io.signalbox.data.undo.BackupUndo;
@@ -23,6 +24,7 @@ import io.signalbox.data.undo.Undo;
 import io.signalbox.data.undo.UndoPlan.Verdict;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.schema.cluster.Margin;
+import io.signalbox.server.schema.cluster.Timeline;
 import io.signalbox.server.schema.events.Author;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -278,6 +280,81 @@ class BackupUndoTest {
     restore();
 
     assertThat(jobs()).containsExactly("running", "job1");
+  }
+
+  @Test
+  void aQueueOfAClusterThatHasSkippedNamesGoesOnAboveThemInAnother() {
+    Rig other = new Rig(2);
+    Client producer = other.connect(0);
+    LostNumbersTest.skipNames(other, 147_400_000);
+    producer.make("/far");
+    String last = producer.call(create("/far/", SEQUENTIAL)).path();
+    Copy copy = new Copy(other).finish();
+    Timeline timeline =
+        ChangeStreamTest.blockingStore(other, other.clientLoop).look(Timeline::in).orElseThrow();
+    var note = new BackupNote(Instant.EPOCH, true, timeline, 10_000, Optional.empty());
+    BackupWriter writer = new BackupWriter(file, copy.zxid.join(), note, null);
+    copy.items.values().forEach(writer::add);
+    writer.finish();
+
+    var _ = undo("/far").run(OPERATOR, _ -> {});
+
+    assertThat(client.call(create("/far/", SEQUENTIAL)).path()).isGreaterThan(last);
+  }
+
+  @Test
+  void aJobThatIsCopiedIntoAnotherQueueDoesNotBlockThat() {
+    backUp();
+    client.make("/r");
+
+    var _ = undo("/q/0000000001", "/r/0000000001").run(OPERATOR, _ -> {});
+
+    assertThat(client.call(create("/r/", SEQUENTIAL)).path()).isGreaterThan("/r/0000000001");
+  }
+
+  @Test
+  void aNameThatEndsInAnIdIsNoJob() {
+    String order = "/orders/7304418825019";
+    client.make("/orders", order, order + "/part");
+    backUp();
+    deleteAll("/orders");
+    client.make("/orders");
+
+    var _ = undo(order).run(OPERATOR, _ -> {});
+    assertThat(client.call(create("/orders/", SEQUENTIAL)).path()).endsWith("0000000001");
+
+    deleteAll(order);
+    client.must(create(order, new byte[] {1}, PERSISTENT));
+    var _ = undo("/orders").run(OPERATOR, _ -> {});
+    assertThat(children(order)).containsExactly("part");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTtlNodeComesAgainForItsChildUnlessAClientHasDeletedIt(boolean isDeleted) {
+    client.must(
+        Client.container("/box"),
+        Client.withTtl("/box/group", Duration.ofSeconds(1)),
+        create("/box/group/member", PERSISTENT));
+    backUp();
+    deleteAll("/box");
+
+    List<BackupUndo.Result> results =
+        undo("/box")
+            .run(
+                OPERATOR,
+                progress -> {
+                  if (progress.done() == 2 && isDeleted) {
+                    client.must(delete("/box/group"));
+                  } else if (progress.done() == 2) {
+                    rig.runFor(Duration.ofSeconds(90));
+                    assertThat(children("/")).doesNotContain("box");
+                  }
+                });
+
+    assertThat(results).filteredOn(BackupUndo.Result::isLeftOut).hasSize(isDeleted ? 1 : 0);
+    assertThat(client.call(get("/box/group/member", false)).error())
+        .isEqualTo(isDeleted ? ErrorCode.NO_NODE : ErrorCode.OK);
   }
 
   private void backUp() {

@@ -161,6 +161,22 @@ class InspectorTest {
         .withMessageContaining("cannot be read as a lock");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "route-0000000003, route-0000000007",
+    "route-0000000007, route-0000000003",
+    "lock-1799553600, lock-1799553601"
+  })
+  void ephemeralsWhoseNumbersNoCounterGaveAreLocksOfTheirOwn(String earlier, String later) {
+    first.makeDirectory("/locks", 20);
+    first.must(create("/locks/" + earlier, EPHEMERAL));
+    second.must(create("/locks/" + later, EPHEMERAL));
+
+    for (String path : List.of("/locks/" + earlier, "/locks/" + later)) {
+      assertThat(answer(() -> inspector.lock(STRANGER, path)).path()).isEqualTo(path);
+    }
+  }
+
   @Test
   void aPersistentNodeWithARecipesNameBlocksItsLock() {
     first.must(create("/job", PERSISTENT), create("/job/_c_1-lock-", SEQUENTIAL));

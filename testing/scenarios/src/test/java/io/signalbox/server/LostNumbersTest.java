@@ -17,6 +17,7 @@ import io.signalbox.server.recovery.CounterJump;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.cluster.Failover;
 import io.signalbox.server.schema.cluster.Margin;
+import io.signalbox.server.schema.cluster.NameOffsets;
 import io.signalbox.server.schema.cluster.Timeline;
 import io.signalbox.server.schema.events.Author;
 import io.signalbox.server.schema.nodes.SequentialName;
@@ -91,6 +92,14 @@ class LostNumbersTest {
                 store.look(ReadView::version),
                 List.of(view -> PutBack.transaction(raise, Author.REAPER, 0, view, quotas))))
         .hasOnlyElementsOfType(Outcome.Committed.class);
+  }
+
+  /** Under every parent. */
+  static void skipNames(Rig rig, long names) {
+    Timeline tree =
+        ChangeStreamTest.blockingStore(rig, rig.clientLoop).look(Timeline::in).orElseThrow();
+    rig.commit(tree.with(tree.nameOffsets().skipping(names, NameOffsets.EVERY_PARENT))::write);
+    rig.runFor(Duration.ofSeconds(1));
   }
 
   /** Marks the store as if it had lost a history of 1,000 versions just now. */

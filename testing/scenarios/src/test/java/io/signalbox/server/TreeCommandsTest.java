@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.data.access.BlockingStore;
+import io.signalbox.data.archive.Subtree;
 import io.signalbox.data.archive.When;
 import io.signalbox.data.item.Item;
 import io.signalbox.data.tree.Copy;
@@ -35,6 +36,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -162,27 +164,171 @@ class TreeCommandsTest extends WithOperator {
 
   @Test
   void aQueueThatGrowsWhileItIsCopiedGoesOnAfterItsLastChild() {
-    client.make("/q");
+    client.make("/q", "/q/named-0000000004");
+    client.must(Client.times(2, _ -> create("/q/job-", SEQUENTIAL)));
+    Walk walk = Walk.withinCounters(new StoreTree(store, true), "/q");
+    TreeSource.Found queue = walk.next();
     client.must(Client.times(3, _ -> create("/q/job-", SEQUENTIAL)));
-    Item.Node queue = nodes("/q").findFirst().orElseThrow();
-    client.must(Client.times(3, _ -> create("/q/job-", SEQUENTIAL)));
-    client.must(Client.times(3, i -> Client.delete("/q/job-000000000" + i)));
-    // As a walk has them, which reads a long directory's last page well after its parent.
-    Stream<Item.Node> read = Stream.concat(Stream.of(queue), nodes("/q").skip(1));
+    client.must(Client.delete("/q/job-0000000001"));
+    Stream<Item.Node> read =
+        Stream.concat(Stream.of(queue), stream(walk)).map(TreeSource.Found::withCounter);
 
-    Copy.run(read.iterator(), "/q", it -> Subtrees.moved(it, "/q", "/r"), false, editor(false));
+    Copy.run(
+        read.iterator(),
+        "/q",
+        it -> Subtrees.moved(it, "/q", "/r"),
+        Map.of(),
+        false,
+        editor(false));
 
-    assertThat(client.call(create("/r/job-", SEQUENTIAL)).path()).isEqualTo("/r/job-0000000006");
+    assertThat(clientsWalk("/r")).containsExactly("/r", "/r/job-0000000002", "/r/named-0000000004");
+    assertThat(client.call(create("/r/job-", SEQUENTIAL)).path()).isEqualTo("/r/job-0000000003");
   }
 
   @Test
-  void aNameThatEndsInATimeDoesNotMoveTheCounterOfACopy() {
+  void namesThatEndInTimesOrIdsDoNotMoveTheCounterOfACopy() {
     client.make("/q");
     client.make("/q/at-1799553600");
+    client.must(
+        Client.times(
+            1500, i -> create("/q/id-%010d".formatted(5000 + i * 6_000_000L), PERSISTENT)));
 
     copy("/q", "/r", false);
 
-    assertThat(client.call(create("/r/job-", SEQUENTIAL)).path()).isEqualTo("/r/job-0000000001");
+    assertThat(client.call(Client.exists("/r", false)).stat().getCversion()).isEqualTo(1501);
+    assertThat(client.call(create("/r/job-", SEQUENTIAL)).path()).isEqualTo("/r/job-0000001501");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"missing", "container", "made anew"})
+  void aProducerBesideACopyNeverGetsTheNameOfAJobThatIsToCome(String queue) {
+    client.must(queue.equals("container") ? Client.container("/q") : create("/q", PERSISTENT));
+    client.must(Client.times(3000, _ -> create("/q/job-", SEQUENTIAL)));
+    if (queue.equals("made anew")) {
+      client.make("/r");
+    }
+    List<String> names = new ArrayList<>();
+    int[] done = {0};
+    listener =
+        (_, _) -> {
+          if (done[0]++ % 100 == 0) {
+            names.add(client.call(create("/r/job-", SEQUENTIAL)).path());
+          }
+        };
+
+    assertThat(copy("/q", "/r", false).count(Result.DIFFERS)).isZero();
+
+    assertThat(names).hasSize(31).isSorted().startsWith("/r/job-0000003000");
+    assertThat(clientsWalk("/r")).hasSize(3032);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatIsKilledHasItsCounterAndAnArchiveReplaysThat(boolean isContainer)
+      throws IOException {
+    client.must(isContainer ? Client.container("/q") : create("/q", PERSISTENT));
+    client.must(Client.times(6000, _ -> create("/q/job-", SEQUENTIAL)));
+    Archiving archiving = new Archiving(rig).start().awaitBase();
+
+    killAfter(300, () -> copy("/q", "/r", false));
+    assertThat(Subtrees.nextName(nodes("/r").findFirst().orElseThrow())).isEqualTo(6000);
+    copy("/q", "/r", false);
+
+    When end = archiving.catchUp();
+    Subtree replayed = new Subtree("/r");
+    archiving.archive().replay(archiving.archive().zxidOf(end), List.of(replayed));
+    assertThat(replayed.nodes().get("/r").state().stat())
+        .isEqualTo(client.call(Client.exists("/r", false)).stat());
+    assertThat(client.call(create("/r/job-", SEQUENTIAL)).path()).isEqualTo("/r/job-0000006000");
+  }
+
+  @Test
+  void jobsThatComeWithoutTheirQueueRaiseItOnce() {
+    client.make("/q", "/r");
+    client.must(Client.times(2000, _ -> create("/q/job-", SEQUENTIAL)));
+
+    Copy.run(
+        nodes("/q").skip(1500).iterator(),
+        "/q",
+        it -> Subtrees.moved(it, "/q", "/r"),
+        Map.of("/r", 2000L),
+        false,
+        editor(false));
+
+    assertThat(client.call(create("/r/job-", SEQUENTIAL)).path())
+        .isBetween("/r/job-0000002000", "/r/job-0000002501");
+  }
+
+  @Test
+  void aQueueThatGetsItsOwnJobsBackHasARisingCversion() {
+    client.make("/q");
+    client.must(Client.times(3, _ -> create("/q/job-", SEQUENTIAL)));
+    List<Item.Node> dump = nodes("/q").toList();
+    client.must(Client.delete("/q/job-0000000001"));
+
+    Copy.run(dump.iterator(), "/q", it -> it, Map.of(), false, editor(false));
+
+    assertThat(client.call(Client.exists("/q", false)).stat().getCversion()).isEqualTo(5);
+  }
+
+  @Test
+  void aNodeThatIsLeftAloneKeepsItsCounter() {
+    client.make("/q", "/q/a", "/r");
+    client.must(Client.delete("/q/a"), set("/r", "mine"));
+
+    assertThat(copy("/q", "/r", false).count(Result.DIFFERS)).isOne();
+
+    assertThat(client.call(Client.exists("/r", false)).stat().getCversion()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesThatAClusterHasSkippedCountInACopyAndInAStatAsForAClient(boolean hasLostVersions) {
+    client.make("/old", "/old/child");
+    if (hasLostVersions) {
+      LostNumbersTest.noteALoss(rig, 5000);
+    }
+    LostNumbersTest.skipNames(rig, 70_000);
+    client.make("/q");
+    client.must(create("/q/job-", SEQUENTIAL));
+
+    for (String path : List.of("/old", "/q")) {
+      TreeSource.Found found = new StoreTree(store, true).node(path).orElseThrow();
+      assertThat(found.nextName()).isEqualTo(70_001);
+      assertThat(Subtrees.childVersion(found.node()))
+          .isEqualTo(client.call(Client.exists(path, false)).stat().getCversion());
+    }
+    copy("/q", "/r", false);
+    assertThat(client.call(create("/r/job-", SEQUENTIAL)).path()).isEqualTo("/r/job-0000070001");
+  }
+
+  @Test
+  void aRemovalWhoseOutcomeIsUnknownSparesANodeThatWasMadeAnew() {
+    client.make("/a");
+    ModelStore.Hold hold = rig.store.holdNext(Rig.touching("/a"));
+    rig.clientLoop.schedule(
+        Duration.ofMillis(300),
+        () -> {
+          hold.release();
+          hold.answerUnknown();
+          client.send(create("/a", PERSISTENT));
+        });
+
+    assertThat(remove("/a", false, false).count(Result.DELETED)).isOne();
+
+    assertThat(client.call(Client.exists("/a", false)).error()).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  void anOverwriteThatAQuotaRefusesLeavesTheAclToo() {
+    client.make("/t", "/u", "/zookeeper/quota/u");
+    client.must(set("/t", "more than ten bytes"), Client.restrict("/t", 1));
+    byte[] limits = "byteHardLimit=10".getBytes(UTF_8);
+    client.must(create("/zookeeper/quota/u/zookeeper_limits", limits, PERSISTENT));
+
+    assertThatThrownBy(() -> copy("/t", "/u", true)).hasMessageContaining("a hard quota");
+
+    assertThat(client.call(Client.exists("/u", false)).stat().getAversion()).isZero();
   }
 
   @Test
@@ -191,7 +337,13 @@ class TreeCommandsTest extends WithOperator {
     Stream<Item.Node> read = nodes("/q").filter(it -> !it.path().equals("/q/a"));
     client.must(Client.delete("/q/b"));
 
-    Copy.run(read.iterator(), "/q", it -> Subtrees.moved(it, "/q", "/r"), false, editor(false));
+    Copy.run(
+        read.iterator(),
+        "/q",
+        it -> Subtrees.moved(it, "/q", "/r"),
+        Map.of(),
+        false,
+        editor(false));
 
     assertThat(client.call(create("/r/job-", SEQUENTIAL)).path()).isEqualTo("/r/job-0000000002");
   }
@@ -222,7 +374,13 @@ class TreeCommandsTest extends WithOperator {
     rate = 1;
     listener = (path, _) -> rig.runFor(Duration.ofSeconds(path.endsWith("00") ? 90 : 0));
 
-    Copy.run(read.iterator(), "/t", it -> Subtrees.moved(it, "/t", "/u"), false, editor(false));
+    Copy.run(
+        read.iterator(),
+        "/t",
+        it -> Subtrees.moved(it, "/t", "/u"),
+        Map.of(),
+        false,
+        editor(false));
 
     assertThat(clientsWalk("/u")).containsExactly("/u", "/u/q", "/u/q/job-0000000001");
     assertThat(client.call(create("/u/q/job-", SEQUENTIAL)).path()).endsWith("0002");
@@ -418,9 +576,12 @@ class TreeCommandsTest extends WithOperator {
   }
 
   private Stream<Item.Node> nodes(String path) {
-    Walk walk = new Walk(new StoreTree(store, true), path);
-    return StreamSupport.stream(Spliterators.spliteratorUnknownSize(walk, 0), false)
-        .map(TreeSource.Found::node);
+    return stream(Walk.withinCounters(new StoreTree(store, true), path))
+        .map(TreeSource.Found::withCounter);
+  }
+
+  private static Stream<TreeSource.Found> stream(Walk walk) {
+    return StreamSupport.stream(Spliterators.spliteratorUnknownSize(walk, 0), false);
   }
 
   private List<String> differences(String first, String second) {
@@ -441,7 +602,13 @@ class TreeCommandsTest extends WithOperator {
 
   private Editor copy(String from, String to, boolean overwrites, boolean isDry) {
     Editor editor = editor(isDry);
-    Copy.run(nodes(from).iterator(), from, it -> Subtrees.moved(it, from, to), overwrites, editor);
+    Copy.run(
+        nodes(from).iterator(),
+        from,
+        it -> Subtrees.moved(it, from, to),
+        Map.of(),
+        overwrites,
+        editor);
     return editor;
   }
 

@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -52,11 +53,14 @@ import picocli.CommandLine.Spec;
           + " all is there.",
       "With --path, puts one subtree back into a serving cluster. In place, it undoes only the"
           + " deletions that you choose, and without a choice it lists who deleted how many."
-          + " From a backup it creates every node that is missing.",
+          + " From a backup it creates every node that is missing. It exits with 3 if it has had"
+          + " to leave some out.",
       "It checks the files first. If it is interrupted, run it again.",
       OpenArchive.MOMENTS
     })
-public final class RestoreCommand implements Runnable {
+public final class RestoreCommand implements Callable<Integer> {
+  private static final int INCOMPLETE = 3;
+
   @Spec private CommandSpec spec;
   @Mixin private ClusterOptions cluster;
   @Mixin private Recovery recovery;
@@ -89,7 +93,7 @@ public final class RestoreCommand implements Runnable {
   private boolean crossesGaps;
 
   @Override
-  public void run() {
+  public Integer call() {
     require((file == null) != (archive == null), "Give either FILE or --archive");
     require((archive == null) == (at == null), "Give --archive and --at together");
     require(
@@ -115,30 +119,25 @@ public final class RestoreCommand implements Runnable {
         if (given.isSeries()) {
           report.say("The newest backup is " + backup);
         }
-        restoreFrom(backup, report);
+        return restoreFrom(backup, report) ? 0 : INCOMPLETE;
       }
-      return;
     }
     OpenArchive open = new OpenArchive(requireNonNull(archive), report);
     When when = open.when("--at", requireNonNull(at));
     if (subtree.hasPath()) {
-      subtree.run(open, when, crossesGaps, cluster.configuration(), report);
-    } else {
-      fill(archive, open.archive(), when, report);
+      return subtree.run(open, when, crossesGaps, cluster.configuration(), report) ? 0 : INCOMPLETE;
     }
+    fill(archive, open.archive(), when, report);
+    return 0;
   }
 
-  private void restoreFrom(BackupAddress backup, TransferReport report) {
+  /** Tells whether nothing was left out. */
+  private boolean restoreFrom(BackupAddress backup, TransferReport report) {
     if (subtree.hasPath()) {
-      var _ =
-          backup.read(
-              it -> {
-                subtree.run(it.get(), cluster.configuration(), report);
-                return true;
-              });
-    } else {
-      report.say("Restored and verified " + backup.read(it -> fill(backup, it, report)));
+      return backup.read(it -> subtree.run(it.get(), cluster.configuration(), report));
     }
+    report.say("Restored and verified " + backup.read(it -> fill(backup, it, report)));
+    return true;
   }
 
   private Inventory fill(BackupAddress from, Supplier<BackupReader> backup, TransferReport report) {

@@ -86,7 +86,8 @@ final class SubtreeRestore {
     return !sessions.isEmpty() || until != null || overwrite;
   }
 
-  void run(
+  /** Tells whether nothing was left out. */
+  boolean run(
       OpenArchive open,
       When at,
       boolean crossesGaps,
@@ -127,7 +128,8 @@ final class SubtreeRestore {
             "have got new names, since other jobs have theirs");
         list(planned, Verdict.OVERWRITE, "differed, and were overwritten");
         list(raised, "were made anew, and now skip their old sequential names");
-        listTheRest(undo.verdicts(), undo);
+        Map<Verdict, List<String>> rest = undo.verdicts();
+        listTheRest(rest, undo);
         report.say(
             "Restored %s as of zxid 0x%x: %,d created, %,d overwritten"
                 .formatted(
@@ -135,11 +137,14 @@ final class SubtreeRestore {
                     request.zxid(),
                     undo.created(),
                     planned.getOrDefault(Verdict.OVERWRITE, List.of()).size()));
+        return isWhole(rest.getOrDefault(Verdict.HAS_NO_PARENT, List.of()).size());
       }
+      return true;
     }
   }
 
-  void run(BackupReader backup, Configuration configuration, TransferReport report) {
+  /** Tells whether nothing was left out. */
+  boolean run(BackupReader backup, Configuration configuration, TransferReport report) {
     String to = destination();
     try (Target target = new Target(configuration)) {
       var undo = new BackupUndo(target.blocking(), backup, path(), to, InstantSource.system());
@@ -168,7 +173,16 @@ final class SubtreeRestore {
           isDryRun
               ? DRY_RUN
               : "Restored %s as of zxid 0x%x".formatted(Table.cell(to), backup.zxid()));
+      return isDryRun || isWhole(results.stream().filter(BackupUndo.Result::isLeftOut).count());
     }
+  }
+
+  private static boolean isWhole(long leftOut) {
+    if (leftOut > 0) {
+      TransferReport.warn(
+          "the subtree is not whole. Nodes that are left out: %,d".formatted(leftOut));
+    }
+    return leftOut == 0;
   }
 
   private String path() {

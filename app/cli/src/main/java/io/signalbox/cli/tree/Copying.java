@@ -7,6 +7,7 @@ import io.signalbox.data.tree.Subtrees;
 import io.signalbox.server.tree.Edit.Result;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -52,12 +53,20 @@ final class Copying {
   private boolean overwrites;
 
   /** Returns the exit status. */
-  int copy(String operation, String source, Iterator<Item.Node> nodes, String from, String to) {
+  int copy(
+      String operation,
+      String source,
+      Iterator<Item.Node> nodes,
+      String from,
+      String to,
+      Map<String, Long> nextNames) {
     return changes.make(
         operation,
         to,
         false,
         WORDINGS,
-        editor -> Copy.run(nodes, source, it -> Subtrees.moved(it, from, to), overwrites, editor));
+        editor ->
+            Copy.run(
+                nodes, source, it -> Subtrees.moved(it, from, to), nextNames, overwrites, editor));
   }
 }

@@ -4,6 +4,8 @@ import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.data.item.Item;
 import io.signalbox.data.tree.Subtrees;
 import io.signalbox.server.schema.keys.Paths;
+import io.signalbox.server.schema.nodes.SequentialName;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -41,9 +43,19 @@ final class CpCommand implements Callable<Integer> {
       throw new CommandFailure("TO must lie neither under FROM nor above it");
     }
     try (LiveTree tree = LiveTree.toChange(copying.changes.configuration())) {
-      Stream<Item.Node> nodes = tree.nodes(from, true);
+      Stream<Item.Node> nodes = tree.nodesToCopy(from);
       tree.requireParentOf(to);
-      return copying.copy("treeCp", from, nodes.iterator(), from, to);
+      return copying.copy("treeCp", from, nodes.iterator(), from, to, counterAbove(tree));
     }
+  }
+
+  /** A job that keeps its number in another queue needs that queue's counter above it. */
+  private Map<String, Long> counterAbove(LiveTree tree) {
+    if (Paths.looksNumbered(to)
+        && SequentialName.isBelow(from, tree.nextName(Paths.parent(from)))
+        && SequentialName.of(to).number() == SequentialName.of(from).number()) {
+      return Map.of(Paths.parent(to), SequentialName.of(to).number() + 1);
+    }
+    return Map.of();
   }
 }

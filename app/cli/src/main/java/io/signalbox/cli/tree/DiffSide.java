@@ -7,7 +7,9 @@ import io.signalbox.cli.standby.StandbyCommand;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.cli.transfer.BackupFile;
 import io.signalbox.data.item.Item;
+import io.signalbox.data.item.ItemCounters;
 import io.signalbox.data.snapshot.BackupReader;
+import io.signalbox.server.schema.cluster.VersionSkips;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.ServiceLoader;
@@ -91,9 +93,11 @@ record DiffSide(Kind kind, String place, Optional<String> path) {
         BackupFile.read(
             Path.of(place),
             readers -> {
-              for (BackupReader reader = readers.get(); reader.hasNext(); ) {
+              BackupReader reader = readers.get();
+              VersionSkips skips = reader.versionSkips();
+              while (reader.hasNext()) {
                 if (reader.next() instanceof Item.Node node) {
-                  into.accept(node);
+                  into.accept(ItemCounters.shown(node, skips));
                   counter.add();
                 }
               }

@@ -41,7 +41,7 @@ final class DumpCommand implements Runnable {
   @Override
   public void run() {
     try (LiveTree tree = LiveTree.toRead(cluster.configuration())) {
-      Stream<Item.Node> nodes = tree.nodes(path, true);
+      Stream<Item.Node> nodes = tree.nodesToCopy(path);
       if (file == null) {
         write(nodes, Output.standard());
       } else {

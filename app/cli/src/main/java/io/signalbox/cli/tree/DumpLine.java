@@ -9,6 +9,7 @@ import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.common.Json;
 import io.signalbox.data.item.Item;
 import io.signalbox.data.tree.Subtrees;
+import io.signalbox.data.tree.TreeSource.Found;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.nodes.Acls;
 import io.signalbox.server.schema.nodes.Lifespan;
@@ -39,7 +40,6 @@ final class DumpLine {
   private static final Set<String> STAT_FIELDS =
       Set.of(
           "version",
-          "ctime",
           "mtime",
           "cversion",
           "aversion",
@@ -55,15 +55,22 @@ final class DumpLine {
   private long owner;
   private Lifespan lifespan = Lifespan.UNLIMITED;
   private long nextName;
+  private long ctime;
 
   private DumpLine() {}
 
   static String of(Item.Node node) {
-    return begin(node).append('}').toString();
+    return at(node.path(), node);
   }
 
-  static String withStat(Item.Node node) {
-    return begin(node)
+  /** The same under another path. */
+  static String at(String path, Item.Node node) {
+    return begin(path, node).append('}').toString();
+  }
+
+  static String withStat(Found found) {
+    Item.Node node = found.node();
+    return begin(node.path(), found.withCounter())
         + (",\"cversion\":%d,\"aversion\":%d,\"czxid\":\"0x%x\",\"mzxid\":\"0x%x\",\"pzxid\":\"0x%x\","
                 + "\"dataLength\":%d,\"numChildren\":%d}")
             .formatted(
@@ -92,9 +99,8 @@ final class DumpLine {
     }
   }
 
-  private static StringBuilder begin(Item.Node node) {
-    StringBuilder line =
-        new StringBuilder(256).append("{\"path\":").append(Json.string(node.path()));
+  private static StringBuilder begin(String path, Item.Node node) {
+    StringBuilder line = new StringBuilder(256).append("{\"path\":").append(Json.string(path));
     if (!(node.data() instanceof byte[] data)) {
       line.append(",\"data\":null");
     } else if (text(data) instanceof String text && text.indexOf(0) < 0) {
@@ -144,7 +150,7 @@ final class DumpLine {
   /**
    * Throws a {@link CommandFailure} that says what is wrong with the line.
    *
-   * @param czxid since a dump has none
+   * @param czxid since a dump has none. It is also the pzxid, if the line has a counter
    */
   static Item.Node parse(String line, long czxid) {
     DumpLine fields = new DumpLine();
@@ -184,8 +190,8 @@ final class DumpLine {
         fields.lifespan,
         czxid,
         0,
-        0,
-        0,
+        seen.contains("nextSequence") ? czxid : 0,
+        fields.ctime,
         0,
         0,
         0,
@@ -231,6 +237,14 @@ final class DumpLine {
       case "nextSequence" -> {
         nextName = in.nextLong();
         require(nextName >= 0 && nextName <= 10_000_000_000L);
+      }
+      case "ctime" -> {
+        // No node gets it, but the dump's own original is known by it.
+        if (in.peek() == JsonToken.NUMBER) {
+          ctime = (long) in.nextDouble();
+        } else {
+          in.skipValue();
+        }
       }
       default -> {
         if (!STAT_FIELDS.contains(name)) {

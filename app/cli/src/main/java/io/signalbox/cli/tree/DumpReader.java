@@ -47,6 +47,11 @@ final class DumpReader {
     return node.czxid();
   }
 
+  /** Whether the line of a node that it has given says what its counter is. */
+  static boolean hasCounter(Item.Node node) {
+    return node.pzxid() != 0;
+  }
+
   static CommandFailure mistake(Path file, long line, String cause) {
     String name = file.toString().equals("-") ? "the standard input" : file.toString();
     return new CommandFailure("%s, line %d: %s".formatted(name, line, cause));

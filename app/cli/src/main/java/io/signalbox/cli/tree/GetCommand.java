@@ -4,6 +4,7 @@ import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.common.Json;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.data.item.Item;
+import io.signalbox.data.tree.TreeSource.Found;
 import io.signalbox.server.schema.keys.Paths;
 import java.io.Console;
 import java.util.Optional;
@@ -33,10 +34,11 @@ final class GetCommand implements Runnable {
     }
     try (LiveTree tree = LiveTree.toRead(cluster.configuration());
         Output out = Output.standard()) {
-      Item.Node node = tree.require(path, true).node();
+      Found found = tree.require(path, true);
+      Item.Node node = found.node();
       byte[] data = node.data() == null ? new byte[0] : node.data();
       if (json) {
-        out.line(DumpLine.withStat(node));
+        out.line(DumpLine.withStat(found));
       } else if (raw) {
         out.bytes(data);
       } else if (DumpLine.text(data) instanceof String text

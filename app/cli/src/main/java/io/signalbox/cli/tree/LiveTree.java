@@ -12,6 +12,8 @@ import io.signalbox.data.tree.Subtrees;
 import io.signalbox.data.tree.TreeSource;
 import io.signalbox.data.tree.TreeSource.Found;
 import io.signalbox.data.tree.Walk;
+import io.signalbox.server.schema.cluster.NameOffsets;
+import io.signalbox.server.schema.events.ChangeStream;
 import io.signalbox.server.schema.keys.Paths;
 import java.time.Duration;
 import java.util.Iterator;
@@ -90,10 +92,16 @@ final class LiveTree implements AutoCloseable {
     }
   }
 
-  /** The subtree in order, without /zookeeper unless it lies in that. */
-  Stream<Item.Node> nodes(String path, boolean withData) {
+  /** The subtree in order, for a copy or a dump, without /zookeeper unless it lies in that. */
+  Stream<Item.Node> nodesToCopy(String path) {
     require(path, false);
-    return nodesOf(source(withData), path);
+    return stream(Walk.withinCounters(source(true), path)).map(Found::withCounter);
+  }
+
+  /** The number of the node's next sequential child, were it to be created now if it is missing. */
+  long nextName(String path) {
+    return store()
+        .look(view -> NameOffsets.in(view.get(ChangeStream.markers())).nextName(view.node(path)));
   }
 
   static Stream<Item.Node> nodesOf(TreeSource source, String path) {

@@ -12,6 +12,7 @@ import io.signalbox.server.schema.keys.Paths;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -54,9 +55,44 @@ final class LoadCommand implements Callable<Integer> {
       } catch (CommandFailure failure) {
         throw new CommandFailure(failure.getMessage() + ". Nothing was changed");
       }
+      Map<String, Long> nextNames = counters(nodes, top, tree);
       return copying.copy(
-          "treeLoad", file.toString(), nodes.iterator(), top, to == null ? top : to);
+          "treeLoad", file.toString(), nodes.iterator(), top, to == null ? top : to, nextNames);
     }
+  }
+
+  private Map<String, Long> counters(SortedNodes nodes, String top, LiveTree tree) {
+    DumpCounters counters = new DumpCounters(tree::nextName);
+    try {
+      for (Item.Node node : nodes) {
+        counters.add(node, to == null ? node.path() : Subtrees.moved(node.path(), top, to));
+      }
+      return counters.finish();
+    } catch (DumpCounters.Doubt doubt) {
+      throw DumpReader.mistake(
+          file,
+          doubt.line(),
+          "its name may be sequential, and the dump does not say how far its parent has counted."
+              + " Nothing was changed. If it is not, write 0 for the nextSequence in what follows. "
+              + remedy(doubt, top, tree));
+    }
+  }
+
+  /** A new line has what the parent has now, so that not even --overwrite changes that. */
+  private String remedy(DumpCounters.Doubt doubt, String top, LiveTree tree) {
+    if (doubt.parentsLine() != 0) {
+      return "Add \"nextSequence\":%d to line %d".formatted(doubt.nextName(), doubt.parentsLine());
+    }
+    Item.Node live = tree.require(doubt.parent(), true).node().withoutFirstName();
+    boolean isAboveTop = to != null && !Subtrees.contains(to, doubt.parent());
+    String path =
+        to == null
+            ? doubt.parent()
+            : isAboveTop ? Paths.parent(top) : Subtrees.moved(doubt.parent(), to, top);
+    return "%s this line: %s"
+        .formatted(
+            isAboveTop ? "Give --to the parent's path, and add" : "Add",
+            DumpLine.at(path, live.withChildrenCreated(doubt.nextName())));
   }
 
   /** Returns the path of the first node. */

@@ -35,6 +35,12 @@ final class RmCommand implements Callable<Integer> {
               "Would be spared, as ephemerals (see --ephemerals)",
               true),
           new Wording(
+              Result.DIFFERS,
+              "new",
+              "Spared, since they were made anew meanwhile",
+              "Would be spared, since they were made anew meanwhile",
+              true),
+          new Wording(
               Result.HAS_CHILDREN,
               "parent",
               "Kept, as ancestors of spared or new nodes",

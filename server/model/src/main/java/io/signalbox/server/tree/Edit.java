@@ -1,7 +1,6 @@
 package io.signalbox.server.tree;
 
 import io.signalbox.protocol.ErrorCode;
-import io.signalbox.protocol.EventType;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.auth.Caller;
@@ -23,12 +22,11 @@ import org.jspecify.annotations.Nullable;
  * request: quotas bind it, and watchers hear of it. A {@link ToolTransactions} applies it.
  */
 public abstract sealed class Edit {
-  /** How an edit has ended. Only the first four change the node. */
+  /** How an edit has ended. Only the first three change more than a counter. */
   public enum Result {
     CREATED,
     SET,
     DELETED,
-    NAMES_SKIPPED,
     /** It was as wanted already. */
     UNCHANGED,
     /** Another node is there, and stays as it is. */
@@ -43,6 +41,16 @@ public abstract sealed class Edit {
     OVER_QUOTA,
     /** No client could do that at this path either. */
     READ_ONLY
+  }
+
+  /**
+   * The sequential counters that go with a node. Each is the least number of a next child.
+   *
+   * @param isCountedByParent whether its parent's counter includes it, if that is just as given
+   * @param parentsCtime of the parent's original, by which that is told from a copy
+   */
+  public record Counters(long own, long parents, boolean isCountedByParent, long parentsCtime) {
+    public static final Counters NONE = new Counters(0, 0, false, 0);
   }
 
   private static final int CONTAINER_FLAGS = 4;
@@ -64,9 +72,10 @@ public abstract sealed class Edit {
       byte @Nullable [] data,
       List<ACL> acl,
       Lifespan lifespan,
+      Counters counters,
       boolean overwrites,
       @Nullable Edit parent) {
-    return new Put(path, data, acl, lifespan, overwrites, parent);
+    return new Put(path, data, acl, lifespan, counters, overwrites, parent);
   }
 
   /** A version of -1 stands for any. */
@@ -78,17 +87,12 @@ public abstract sealed class Edit {
   public static Edit setOrCreate(String path, byte @Nullable [] data) {
     return new Write(
         new Request.SetData(path, data, -1),
-        put(path, data, Acls.decode(Acls.OPEN), Lifespan.UNLIMITED, false, null));
+        put(path, data, Acls.decode(Acls.OPEN), Lifespan.UNLIMITED, Counters.NONE, false, null));
   }
 
-  /** Deletes a node that has no children. */
-  public static Edit remove(String path, boolean evenIfEphemeral) {
-    return new Remove(path, evenIfEphemeral);
-  }
-
-  /** Has a node's sequential children begin at this number or later. */
-  public static Edit skipNames(String path, long nextName) {
-    return new SkipNames(path, nextName);
+  /** Deletes the node that has this czxid, if it has no children. */
+  public static Edit remove(String path, long czxid, boolean evenIfEphemeral) {
+    return new Remove(path, czxid, evenIfEphemeral);
   }
 
   public String path() {
@@ -107,7 +111,7 @@ public abstract sealed class Edit {
 
   abstract void prefetch(Wants wants);
 
-  abstract Result apply(TreeTransaction txn, Caller operator);
+  abstract Result apply(TreeTransaction txn, Caller operator, CopiedCounters counters);
 
   private static Result resultOf(Reply reply, Result ifDone, Result ifNoNode) {
     return switch (reply.error()) {
@@ -127,6 +131,7 @@ public abstract sealed class Edit {
     private final Request.Create request;
     private final Operation create;
     private final Lifespan lifespan;
+    private final Counters wanted;
     private final boolean overwrites;
     private final @Nullable Edit parent;
 
@@ -135,9 +140,11 @@ public abstract sealed class Edit {
         byte @Nullable [] data,
         List<ACL> acl,
         Lifespan lifespan,
+        Counters wanted,
         boolean overwrites,
         @Nullable Edit parent) {
       super(path);
+      this.wanted = wanted;
       this.parent = parent;
       this.lifespan = lifespan.plain();
       this.overwrites = overwrites;
@@ -173,24 +180,48 @@ public abstract sealed class Edit {
       create.prefetch(wants);
     }
 
-    private void createMissingAncestors(TreeTransaction txn, Caller operator) {
+    private void createMissingAncestors(
+        TreeTransaction txn, Caller operator, CopiedCounters counters) {
       Deque<Put> missing = new ArrayDeque<>();
       Edit next = parent;
       while (next instanceof Put put && !txn.node(put.path, Aspect.IDENTITY).exists()) {
         missing.push(put);
         next = put.parent;
       }
-      missing.forEach(it -> it.create.apply(txn, operator));
+      missing.forEach(it -> it.create(txn, operator, counters));
+    }
+
+    private Result create(TreeTransaction txn, Caller operator, CopiedCounters counters) {
+      Result result = resultOf(create.apply(txn, operator), Result.CREATED, Result.NO_PARENT);
+      if (result == Result.CREATED) {
+        counters.raise(path, wanted.own);
+        counters.raise(Paths.parent(path), wanted.parents);
+        if (wanted.isCountedByParent) {
+          counters.discountChild(Paths.parent(path), wanted.parents, wanted.parentsCtime);
+        }
+      }
+      return result;
     }
 
     @Override
-    Result apply(TreeTransaction txn, Caller operator) {
+    Result apply(TreeTransaction txn, Caller operator, CopiedCounters counters) {
       Node node = txn.node(path, Aspect.IDENTITY);
       if (!node.exists()) {
-        createMissingAncestors(txn, operator);
-        return resultOf(create.apply(txn, operator), Result.CREATED, Result.NO_PARENT);
-      } else if (node.identity().owner() != 0
-          || !node.identity().lifespan().plain().equals(lifespan)) {
+        createMissingAncestors(txn, operator, counters);
+        return create(txn, operator, counters);
+      }
+      Result result = update(node, txn, operator);
+      if (result == Result.SET || result == Result.UNCHANGED) {
+        counters.raise(path, wanted.own);
+        if (wanted.parents > 0) {
+          counters.raise(Paths.parent(path), wanted.parents);
+        }
+      }
+      return result;
+    }
+
+    private Result update(Node node, TreeTransaction txn, Caller operator) {
+      if (node.identity().owner() != 0 || !node.identity().lifespan().plain().equals(lifespan)) {
         return Result.DIFFERS;
       }
       byte[] data = request.data();
@@ -206,6 +237,11 @@ public abstract sealed class Edit {
         return Result.UNCHANGED;
       } else if (!overwrites) {
         return Result.DIFFERS;
+      }
+      Node set = node.with(Node.Content.of(txn.zxid(), txn.nowMillis(), 0, data));
+      if (!hasData && txn.checkRoomFor(path, node, set) == ErrorCode.QUOTA_EXCEEDED) {
+        // Or the old data would stay behind the new ACL.
+        return Result.OVER_QUOTA;
       }
       Reply reply = Reply.EMPTY;
       // The ACL goes first, so that only those who may read the new data hear of them.
@@ -240,9 +276,9 @@ public abstract sealed class Edit {
     }
 
     @Override
-    Result apply(TreeTransaction txn, Caller operator) {
+    Result apply(TreeTransaction txn, Caller operator, CopiedCounters counters) {
       if (ifMissing != null && !txn.node(path, Aspect.IDENTITY).exists()) {
-        return ifMissing.apply(txn, operator);
+        return ifMissing.apply(txn, operator, counters);
       }
       return resultOf(Operation.of(request).apply(txn, operator), Result.SET, Result.NO_NODE);
     }
@@ -251,10 +287,12 @@ public abstract sealed class Edit {
   /** Like {@link RemoveRecursive} it does not depend on data, so sets cannot keep a node alive. */
   private static final class Remove extends Edit {
     private final String parent;
+    private final long czxid;
     private final boolean evenIfEphemeral;
 
-    Remove(String path, boolean evenIfEphemeral) {
+    Remove(String path, long czxid, boolean evenIfEphemeral) {
       super(path);
+      this.czxid = czxid;
       this.parent = Paths.parent(path);
       this.evenIfEphemeral = evenIfEphemeral;
     }
@@ -265,14 +303,16 @@ public abstract sealed class Edit {
     }
 
     @Override
-    Result apply(TreeTransaction txn, Caller operator) {
+    Result apply(TreeTransaction txn, Caller operator, CopiedCounters counters) {
       ErrorCode error = Delete.checkRight(txn, path, parent, operator);
       if (error != ErrorCode.OK) {
         return error == ErrorCode.NO_NODE ? Result.NO_NODE : Result.READ_ONLY;
       }
       Node node = txn.node(path, Aspect.CHILDREN);
       long owner = node.identity().owner();
-      if (node.children().count() > 0) {
+      if (node.identity().czxid() != czxid) {
+        return Result.DIFFERS;
+      } else if (node.children().count() > 0) {
         return Result.HAS_CHILDREN;
       } else if (owner != 0
           && !evenIfEphemeral
@@ -281,30 +321,6 @@ public abstract sealed class Edit {
       }
       txn.putChild(parent, path, Node.NONE);
       return Result.DELETED;
-    }
-  }
-
-  private static final class SkipNames extends Edit {
-    private final long nextName;
-
-    SkipNames(String path, long nextName) {
-      super(path);
-      this.nextName = nextName;
-    }
-
-    @Override
-    void prefetch(Wants wants) {
-      wants.change(path, EventType.CHILDREN_CHANGED);
-    }
-
-    @Override
-    Result apply(TreeTransaction txn, Caller operator) {
-      Node node = txn.node(path, Aspect.IDENTITY);
-      if (node.exists() && node.identity().owner() == 0) {
-        long offset = txn.versionSkips().names().of(node.identity().czxid());
-        PutBack.raising(path, nextName - offset).apply(txn);
-      }
-      return Result.NAMES_SKIPPED;
     }
   }
 }

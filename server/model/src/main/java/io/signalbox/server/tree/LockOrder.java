@@ -5,6 +5,7 @@ import io.signalbox.server.schema.cluster.NameOffsets;
 import io.signalbox.server.schema.events.ChangeStream;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.nodes.Node;
+import io.signalbox.server.schema.nodes.SequentialName;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -14,9 +15,10 @@ import java.util.regex.Pattern;
  * A node read as a lock or an election. No server knows who holds one, since it is only an
  * agreement among clients, so this goes by what the usual recipes do.
  *
- * <p>If any child is named as a recipe names its contenders, only such children contend. Otherwise
- * those do that are ephemeral and were numbered by a sequential create. The lowest number holds the
- * lock. If it is a reader's, so do all the readers before the first writer.
+ * <p>Only a child whose number the counter has passed contends. If any is named as a recipe names
+ * its contenders, only such children do. Otherwise those do that are ephemeral and were numbered by
+ * a sequential create. The lowest number holds the lock. If it is a reader's, so do all the readers
+ * before the first writer.
  *
  * <p>An ephemeral that contends stands for its parent's lock. Any other is a lock of its own.
  *
@@ -30,6 +32,9 @@ public record LockOrder(String path, List<String> contenders, int holders, boole
 
   /** So many children without a recipe's name are read. If all contend, so do the rest. */
   private static final int MAX_READ = 5_000;
+
+  /** A promotion or a restore raises a counter by more, and leaves the pzxid as it is. */
+  private static final long MIN_SKIPPED_BY_RECOVERY = 100_000;
 
   /** The names of Curator, kazoo, Go's client and ZooKeeper's own recipe. */
   private static final Pattern RECIPE =
@@ -105,32 +110,35 @@ public record LockOrder(String path, List<String> contenders, int holders, boole
     if (parent.children().count() > MAX_CHILDREN) {
       throw refusal.apply(path + " has too many children to be read as a lock");
     }
+    // The parent of these children is absent only if it has been missed.
+    long next = parent.exists() ? parent.nextName() + tree.nameOffset(parent) : 0;
     List<String> numbered =
         tree.childNames(path).stream()
-            .filter(Paths::looksNumbered)
+            .filter(it -> SequentialName.isBelow(it, next))
             .sorted(Comparator.comparingLong(LockOrder::numberOf))
             .toList();
     List<String> names = numbered.stream().filter(RECIPE.asMatchPredicate()).toList();
     boolean isGuess = names.isEmpty() && !numbered.isEmpty();
-    // The parent of these children is absent only if it has been missed.
-    if (isGuess && parent.exists()) {
+    if (isGuess) {
       if (numbered.stream().anyMatch(LEASE.asMatchPredicate())) {
         throw refusal.apply(
             path
                 + " cannot be read as a lock, since it has a semaphore's leases. Only its clients"
                 + " know how many of those are held");
       }
-      // Ten digits that the counter has not reached are something else, such as a time.
-      long next = parent.nextName() + tree.nameOffset(parent);
       List<String> read =
           numbered.stream()
               .limit(MAX_READ)
-              .filter(it -> numberOf(it) < next && isEphemeral(tree.node(Paths.child(path, it))))
+              .filter(it -> isEphemeral(tree.node(Paths.child(path, it))))
               .toList();
       if (numbered.size() > MAX_READ && read.size() < MAX_READ) {
         throw refusal.apply(path + " has too many children to be read as a lock");
       }
-      names = numbered.size() > MAX_READ ? numbered : read;
+      List<Node> nodes = read.stream().map(it -> tree.node(Paths.child(path, it))).toList();
+      names =
+          !mayBeSequential(read, nodes, parent, next)
+              ? List.of()
+              : numbered.size() > MAX_READ ? numbered : read;
     }
     long readers = names.stream().takeWhile(READER.asMatchPredicate()).count();
     return new LockOrder(
@@ -140,8 +148,24 @@ public record LockOrder(String path, List<String> contenders, int holders, boole
         isGuess);
   }
 
+  /** A counter gives numbers out in rising order, and stands just above the last. */
+  private static boolean mayBeSequential(
+      List<String> names, List<Node> nodes, Node parent, long next) {
+    for (int i = 1; i < nodes.size(); i++) {
+      if (nodes.get(i).identity().czxid() < nodes.get(i - 1).identity().czxid()
+          || numberOf(names.get(i)) == numberOf(names.get(i - 1))) {
+        return false;
+      }
+    }
+    if (names.isEmpty() || nodes.getLast().identity().czxid() != parent.pzxid()) {
+      return true;
+    }
+    long skipped = next - 1 - numberOf(names.getLast());
+    return skipped == 0 || skipped >= MIN_SKIPPED_BY_RECOVERY;
+  }
+
   private static long numberOf(String name) {
-    return Long.parseLong(name.substring(name.length() - Paths.SUFFIX_DIGITS));
+    return SequentialName.of(name).number();
   }
 
   private static boolean isEphemeral(Node node) {

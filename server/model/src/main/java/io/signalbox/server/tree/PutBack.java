@@ -42,7 +42,7 @@ public record PutBack(
     boolean awaitsChildren,
     @Nullable String formerPath) {
   /** After this long a container waits no more for an undo, which may have been killed. */
-  private static final Duration TIME_FOR_CHILDREN = Duration.ofHours(1);
+  public static final Duration TIME_FOR_CHILDREN = Duration.ofHours(1);
 
   /** One that only raises the counter of a node which is there. */
   public static PutBack raising(String path, long counter) {

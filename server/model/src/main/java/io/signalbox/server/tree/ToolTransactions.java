@@ -72,7 +72,9 @@ public final class ToolTransactions {
     txn.builder().expect(edits.size());
     Caller operator = new Caller(0, SUPER);
     List<Edit.Result> results = new ArrayList<>(edits.size());
-    edits.forEach(edit -> results.add(edit.apply(txn, operator)));
+    CopiedCounters counters = new CopiedCounters(txn);
+    edits.forEach(edit -> results.add(edit.apply(txn, operator, counters)));
+    counters.finish();
     TransactionBuilder transaction = txn.finish(shareAll);
     transaction.addAll(guards);
     return view.misses() == misses ? new Decision(transaction, results) : null;

@@ -128,6 +128,11 @@ public final class TreeTransaction extends Tree {
     return versionSkips;
   }
 
+  /** The number of the next sequential child of a node that exists. */
+  long nextNameOf(Node parent) {
+    return parent.nextName() + nameOffsets.of(parent.identity().czxid());
+  }
+
   /** Tells it the cluster's format. Call it before any client's request. */
   public void assumeFormat(int ofCluster) {
     format = ofCluster;
@@ -521,7 +526,7 @@ public final class TreeTransaction extends Tree {
     PathEntry parent = touched(parentPath);
     parent.isNumbering = true;
     parent.used |= (parent.isReserved ? Aspect.COMMON_SEQUENCE : Aspect.SEQUENCE).bit();
-    long number = parent.node.nextName() + nameOffsets.of(parent.node.identity().czxid());
+    long number = nextNameOf(parent.node);
     String path = Paths.numbered(prefix, number);
     NumberedNames names = wants.namesWith(parentPath, prefix);
     if (names.ruleOut(view, number, path) && entries.find(path) == null) {
@@ -681,6 +686,36 @@ public final class TreeTransaction extends Tree {
     if (recorder != null) {
       recorder.counterRaised(path, by);
     }
+  }
+
+  /**
+   * Moves the counter of a node that has been looked at, either way, where another change tells its
+   * watchers. The change stream hears of it only from {@link #recordShift}.
+   */
+  void shiftCounter(String path, long by) {
+    PathEntry entry = touched(path);
+    put(entry, entry.node.with(entry.node.children().skipping(by, zxid())));
+  }
+
+  /** Call it once for each such node, with the sum of its shifts. */
+  void recordShift(String path, long by) {
+    PathEntry entry = touched(path);
+    if (by < 0 && entry.stored.exists()) {
+      // A sequential create takes an untouched counter to mean that its name is still free.
+      tables().nodes().touchCounter(entry.key, builder);
+      // It may no longer look like a node that has lost a child.
+      fanOut.takeOut(entry.stored.identity().acl());
+    }
+    if (recorder != null && by != 0) {
+      recorder.counterRaised(path, by);
+    }
+  }
+
+  /** Aborts all who depend on the identity of a node that has been looked at. */
+  void touchIdentity(String path) {
+    PathEntry entry = touched(path);
+    Node.Identity identity = entry.node.identity();
+    put(entry, entry.node.with(identity.with(identity.lifespan())));
   }
 
   /** Lets the current request, which has changed nothing yet, be {@linkplain #rollBack undone}. */

@@ -115,6 +115,23 @@ class TreeTest {
   }
 
   @Test
+  void jobsWithHighNumbersAndNoCounterAreLoadedOnceTheLineThatIsAskedForIsAdded() throws Exception {
+    client.create("/queue", "settings".getBytes(UTF_8), Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+    String job = "{\"path\":\"/queue/job-0147400005\"}\n";
+    Path dump = Files.writeString(directory.resolve("jobs.jsonl"), job);
+
+    String refusal = tree("load", dump).output();
+    assertThat(client.getChildren("/queue", false)).isEmpty();
+    Files.writeString(dump, job + refusal.substring(refusal.indexOf('{')));
+    tree("load", dump).orThrow();
+
+    assertThat(
+            client.create(
+                "/queue/job-", null, Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT_SEQUENTIAL))
+        .isEqualTo("/queue/job-0147400006");
+  }
+
+  @Test
   void oddBytesSurviveADumpAndALoadAndNeverReachATerminal() throws Exception {
     client.multi(List.of(Trees.create("/odd")));
     client.create(

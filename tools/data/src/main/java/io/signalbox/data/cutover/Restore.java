@@ -55,7 +55,10 @@ public final class Restore extends Load {
     super(store, random, report);
     this.contents = contents;
     this.moved = contents.source.filter(_ -> plan.isWhole());
-    this.served = plan.isWhole() ? contents.items : new WithoutClients(contents.items, random);
+    this.served =
+        plan.isWhole()
+            ? contents.items
+            : new WithoutClients(contents.items, plan.copy().timeline().nameOffsets(), random);
     this.plan = plan;
     this.report = report;
   }

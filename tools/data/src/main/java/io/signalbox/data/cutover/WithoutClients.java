@@ -3,11 +3,18 @@ package io.signalbox.data.cutover;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.data.item.Item;
+import io.signalbox.data.tree.Subtrees;
+import io.signalbox.server.schema.cluster.NameOffsets;
 import io.signalbox.server.schema.keys.Paths;
+import io.signalbox.server.schema.nodes.SequentialName;
 import io.signalbox.server.schema.sessions.Passwords;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.StreamSupport;
 
@@ -20,16 +27,40 @@ import java.util.stream.StreamSupport;
 final class WithoutClients implements Iterable<Item> {
   private final Iterable<Item> items;
   private final Map<Long, byte[]> passwords = new HashMap<>();
+  private final Set<String> places = new HashSet<>();
   private final Map<String, Integer> placesByParent = new HashMap<>();
 
-  WithoutClients(Iterable<Item> items, RandomGenerator random) {
+  /**
+   * @param offsets with which the items' original served
+   */
+  WithoutClients(Iterable<Item> items, NameOffsets offsets, RandomGenerator random) {
     this.items = items;
-
+    Map<String, List<String>> numbered = new HashMap<>();
     for (Item item : items) {
       if (item instanceof Item.Session session) {
         passwords.put(session.id(), Passwords.withheld(random));
-      } else if (item instanceof Item.Node node && isPlaceInAQueue(node)) {
-        placesByParent.merge(Paths.parent(node.path()), 1, Integer::sum);
+      } else if (item instanceof Item.Node node
+          && node.owner() != 0
+          && Paths.looksNumbered(node.path())) {
+        numbered
+            .computeIfAbsent(Paths.parent(node.path()), _ -> new ArrayList<>())
+            .add(node.path());
+      }
+    }
+    if (!numbered.isEmpty()) {
+      for (Item item : items) {
+        if (item instanceof Item.Node parent) {
+          notePlaces(parent, numbered.getOrDefault(parent.path(), List.of()), offsets);
+        }
+      }
+    }
+  }
+
+  private void notePlaces(Item.Node parent, List<String> children, NameOffsets offsets) {
+    for (String child : children) {
+      if (SequentialName.isBelow(child, Subtrees.nextName(parent) + offsets.highest())) {
+        places.add(child);
+        placesByParent.merge(parent.path(), 1, Integer::sum);
       }
     }
   }
@@ -37,13 +68,9 @@ final class WithoutClients implements Iterable<Item> {
   @Override
   public Iterator<Item> iterator() {
     return StreamSupport.stream(items.spliterator(), false)
-        .filter(item -> !(item instanceof Item.Node node && isPlaceInAQueue(node)))
+        .filter(item -> !(item instanceof Item.Node node && places.contains(node.path())))
         .map(this::revise)
         .iterator();
-  }
-
-  private static boolean isPlaceInAQueue(Item.Node node) {
-    return node.owner() != 0 && Paths.looksNumbered(node.path());
   }
 
   private Item revise(Item item) {

@@ -75,8 +75,26 @@ public sealed interface Item {
           children);
     }
 
-    Node withChildrenCreated(long count) {
+    public Node withChildrenCreated(long count) {
       return with(lifespan, count);
+    }
+
+    Node withVersions(int ofData, int ofAcl) {
+      return new Node(
+          path,
+          data,
+          acl,
+          owner,
+          lifespan,
+          czxid,
+          mzxid,
+          pzxid,
+          ctime,
+          mtime,
+          ofData,
+          ofAcl,
+          childrenCreated,
+          children);
     }
 
     /** For a container. If that has had a child, its next sequential name stays the same. */

@@ -2,6 +2,9 @@ package io.signalbox.data.item;
 
 import io.signalbox.server.recovery.CounterJump;
 import io.signalbox.server.schema.cluster.NameOffsets;
+import io.signalbox.server.schema.cluster.VersionSkips;
+import io.signalbox.server.schema.nodes.Node;
+import io.signalbox.server.schema.nodes.Nodes;
 
 /** Raises the counters of a copy's items by a {@link CounterJump}. */
 public record ItemCounters(CounterJump counterJump) {
@@ -36,6 +39,27 @@ public record ItemCounters(CounterJump counterJump) {
   /** Undoes {@link #addOffset}. */
   public static Item removeOffset(Item item, NameOffsets offsets) {
     return offset(item, offsets, -1);
+  }
+
+  /** A stored node, with the cversion that clients read. */
+  public static Item.Node shown(Item.Node node, VersionSkips skips) {
+    long skipped = skips.shownNames(node.czxid(), node.childrenCreated());
+    return skipped == 0 ? node : node.withChildrenCreated(node.childrenCreated() + skipped);
+  }
+
+  /** The item for a reader that cannot skip a node's lost versions when it next changes that. */
+  public static Item withVersionsSkipped(Item item, VersionSkips skips) {
+    if (skips.skips().isEmpty()
+        || !(item instanceof Item.Node node)
+        || node.path().equals(Nodes.CONFIG)) {
+      return item;
+    }
+    Node state = Items.toNode(node);
+    int version = skips.highestVersion(state);
+    int aversion = skips.highestAclVersion(state);
+    return version == node.version() && aversion == node.aversion()
+        ? item
+        : node.withVersions(version, aversion);
   }
 
   private static Item offset(Item item, NameOffsets offsets, int sign) {

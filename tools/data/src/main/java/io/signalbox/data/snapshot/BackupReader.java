@@ -10,6 +10,7 @@ import io.signalbox.data.item.ItemFormat;
 import io.signalbox.protocol.Call;
 import io.signalbox.server.recovery.TransferFailure;
 import io.signalbox.server.schema.cluster.NameOffsets;
+import io.signalbox.server.schema.cluster.VersionSkips;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -72,6 +73,11 @@ public final class BackupReader implements Iterator<Item> {
   /** Absent from a backup of 0.3 or before. */
   public Optional<BackupNote> note() {
     return note;
+  }
+
+  /** What its cluster had skipped after losses. Its nodes come as they were stored, without it. */
+  public VersionSkips versionSkips() {
+    return note.map(it -> it.timeline().versionSkips()).orElse(VersionSkips.NONE);
   }
 
   /** The version that the backup shows. */

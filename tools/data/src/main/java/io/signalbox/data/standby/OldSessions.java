@@ -6,11 +6,15 @@ import io.signalbox.data.item.Items;
 import io.signalbox.data.load.WatchLoad;
 import io.signalbox.data.snapshot.WatchScan;
 import io.signalbox.data.stream.StreamReader.Batch;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.cluster.StandbyTable;
 import io.signalbox.server.schema.cluster.StandbyTable.State;
 import io.signalbox.server.schema.cluster.StoredFormat;
 import io.signalbox.server.schema.events.Author;
 import io.signalbox.server.schema.events.NodeChange;
 import io.signalbox.server.schema.keys.Paths;
+import io.signalbox.server.schema.nodes.Node;
+import io.signalbox.server.schema.nodes.SequentialName;
 import io.signalbox.server.schema.sessions.Passwords;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,19 +64,9 @@ record OldSessions(BlockingStore store, Replica replica) {
   void leaveTheirQueues() {
     State state = replica.state();
     for (List<Long> owners : Replica.portions(List.copyOf(replica.owners().timeouts().keySet()))) {
-      List<String> owned =
-          store.look(
-              view ->
-                  owners.stream()
-                      .flatMap(
-                          it ->
-                              view
-                                  .get(view.tables().nodes().ephemerals(it, "", Integer.MAX_VALUE))
-                                  .stream())
-                      .toList());
+      List<String> places = store.look(view -> placesOf(owners, view));
       List<Batch> deletes =
-          owned.stream()
-              .filter(Paths::looksNumbered)
+          places.stream()
               .map(
                   path ->
                       new NodeChange(
@@ -85,6 +79,24 @@ record OldSessions(BlockingStore store, Replica replica) {
               .toList();
       Replica.portions(deletes).forEach(replica::applyOwn);
     }
+  }
+
+  private List<String> placesOf(List<Long> owners, ReadView view) {
+    long offset =
+        StandbyTable.timeline(view)
+            .orElse(replica.state().source().timeline())
+            .nameOffsets()
+            .highest();
+    return owners.stream()
+        .flatMap(
+            it -> view.get(view.tables().nodes().ephemerals(it, "", Integer.MAX_VALUE)).stream())
+        .filter(Paths::looksNumbered)
+        .filter(
+            path -> {
+              Node parent = view.node(Paths.parent(path));
+              return parent.exists() && SequentialName.isBelow(path, parent.nextName() + offset);
+            })
+        .toList();
   }
 
   private void write(List<Item.Session> sessions) {

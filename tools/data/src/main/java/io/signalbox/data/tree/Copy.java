@@ -4,7 +4,6 @@ import io.signalbox.data.item.Item;
 import io.signalbox.server.recovery.TransferFailure;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.nodes.Acls;
-import io.signalbox.server.schema.nodes.SequentialName;
 import io.signalbox.server.tree.Edit;
 import io.signalbox.server.tree.Edit.Result;
 import java.util.ArrayDeque;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
@@ -24,42 +24,31 @@ import java.util.function.UnaryOperator;
  * descendants in later ones are therefore committed first, for several batches at once. A container
  * or a node with a TTL may be reaped before all its children have come. So each of those creates it
  * again if need be, as any node does in a dry run.
+ *
+ * <p>It guesses no counter. Each goes with its node, and again with each of that node's children.
  */
 public final class Copy {
   private static final int BATCHES_A_ROUND = 16;
 
-  /** A number that is further ahead of its parent's counter is something else, such as a time. */
-  private static final long MAX_LEAD = 100_000_000;
-
   /** A node whose descendants are still coming. */
   private static final class Open {
-    final String path;
     final Edit edit;
     final boolean mayBeReaped;
-    long nextName;
+    final long nextName;
+    final long ctime;
     long children;
 
-    Open(Edit edit, boolean mayBeReaped, long nextName) {
-      this.path = edit.path();
+    Open(Edit edit, Item.Node node, long nextName) {
       this.edit = edit;
-      this.mayBeReaped = mayBeReaped;
+      this.mayBeReaped = node.lifespan().isLimited();
       this.nextName = nextName;
-    }
-
-    /** The counter was read before the children, so those of a busy queue may have passed it. */
-    void count(String child) {
-      children++;
-      if (Paths.looksNumbered(child)) {
-        long number = SequentialName.of(child).number();
-        if (number >= nextName && number - nextName < MAX_LEAD) {
-          nextName = number + 1;
-        }
-      }
+      this.ctime = node.ctime();
     }
   }
 
   private final Editor editor;
   private final UnaryOperator<String> placeOf;
+  private final Map<String, Long> nextNames;
   private final boolean overwrites;
   private final Deque<Open> open = new ArrayDeque<>();
   private final List<Edit> batch = new ArrayList<>();
@@ -70,12 +59,12 @@ public final class Copy {
   /** The last round's batches. One goes for each that is read, so reads and writes overlap. */
   private final Deque<List<Edit>> ready = new ArrayDeque<>();
 
-  /** They wait until the children that they count are there. */
-  private final List<Edit> skips = new ArrayList<>();
-
-  private long skipBytes;
-
-  private Copy(Editor editor, UnaryOperator<String> placeOf, boolean overwrites) {
+  private Copy(
+      Editor editor,
+      UnaryOperator<String> placeOf,
+      Map<String, Long> nextNames,
+      boolean overwrites) {
+    this.nextNames = nextNames;
     this.editor = editor;
     this.placeOf = placeOf;
     this.overwrites = overwrites;
@@ -86,21 +75,21 @@ public final class Copy {
    *
    * @param nodes in {@linkplain Subtrees#ORDER order}
    * @param source what the audit logs call them
+   * @param nextNames by their places, the least counters of parents that are not among the nodes,
+   *     or need more than they have there
    */
   public static void run(
       Iterator<Item.Node> nodes,
       String source,
       UnaryOperator<String> placeOf,
+      Map<String, Long> nextNames,
       boolean overwrites,
       Editor editor) {
-    Copy copy = new Copy(editor, placeOf, overwrites);
+    Copy copy = new Copy(editor, placeOf, nextNames, overwrites);
     editor.perform(
         "begun, from %s%s".formatted(source, overwrites ? ", overwriting" : ""),
         () -> {
           nodes.forEachRemaining(copy::take);
-          while (!copy.open.isEmpty()) {
-            copy.close();
-          }
           copy.flushAll();
         },
         () ->
@@ -128,35 +117,29 @@ public final class Copy {
     } else if (obstacle(node, place).orElse(null) instanceof String obstacle) {
       throw new TransferFailure("cannot copy %.200s: %s".formatted(node.path(), obstacle));
     }
-    while (!open.isEmpty() && !Subtrees.contains(open.peek().path, place)) {
-      close();
+    while (!open.isEmpty() && !Subtrees.contains(open.peek().edit.path(), place)) {
+      open.pop();
     }
+    long own = Math.max(Subtrees.nextName(node), nextNames.getOrDefault(place, 0L));
+    Edit.Counters counters;
     Edit ifOrphaned = null;
-    if (open.peek() instanceof Open parent && parent.path.equals(Paths.parent(place))) {
-      parent.count(place);
+    if (open.peek() instanceof Open parent && parent.edit.path().equals(Paths.parent(place))) {
+      boolean isCounted = parent.children++ < parent.nextName;
+      counters = new Edit.Counters(own, parent.nextName, isCounted, parent.ctime);
       ifOrphaned = parent.mayBeReaped || editor.isDry() ? parent.edit : null;
+    } else {
+      long parents = place.equals(Paths.ROOT) ? 0 : nextNames.getOrDefault(Paths.parent(place), 0L);
+      counters = new Edit.Counters(own, parents, false, 0);
     }
-    Edit edit = Edit.put(place, node.data(), node.acl(), node.lifespan(), overwrites, ifOrphaned);
-    open.push(new Open(edit, node.lifespan().isLimited(), Subtrees.nextName(node)));
+    Edit edit =
+        Edit.put(place, node.data(), node.acl(), node.lifespan(), counters, overwrites, ifOrphaned);
+    open.push(new Open(edit, node, own));
     batch.add(edit);
     batchBytes += edit.weightBytes();
     if (batchBytes >= Editor.BATCH_BYTES || batch.size() >= editor.maxEdits()) {
       endBatch();
       if (round.size() == BATCHES_A_ROUND) {
         endRound();
-      }
-    }
-  }
-
-  private void close() {
-    Open closed = open.pop();
-    // One that was created again has not counted its earlier children.
-    long surelyCounted = closed.mayBeReaped ? Math.min(1, closed.children) : closed.children;
-    if (closed.nextName > surelyCounted && !editor.isDry()) {
-      skips.add(Edit.skipNames(closed.path, closed.nextName));
-      skipBytes += skips.getLast().weightBytes();
-      if (skipBytes >= (long) BATCHES_A_ROUND * Editor.BATCH_BYTES) {
-        flushAll();
       }
     }
   }
@@ -187,8 +170,5 @@ public final class Copy {
     ready.forEach(editor::submit);
     ready.clear();
     editor.drain();
-    editor.commit(skips);
-    skips.clear();
-    skipBytes = 0;
   }
 }

@@ -22,8 +22,10 @@ import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -178,7 +180,7 @@ public final class Editor {
     while (!underWay.isEmpty()) {
       Attempt attempt = store.await(underWay.remove());
       if (attempt.outcome instanceof Outcome.Committed) {
-        noteAll(attempt);
+        noteAll(attempt, Set.of());
       }
     }
   }
@@ -311,34 +313,43 @@ public final class Editor {
     boolean isSlow = !attempt.hasWorked() || attempt.nanos - SLOW.toNanos() > leastNanos;
     allowedBatches =
         Math.clamp(allowedBatches + (isSlow ? -1 : 1) / allowedBatches, 1, MAX_BATCHES);
-    settle(attempt);
+    settle(attempt, new HashSet<>());
   }
 
-  /** Edits that have failed go again in halves, so that one busy node holds up no others. */
-  private void settle(Attempt first) {
+  /**
+   * Edits that have failed go again in halves, so that one busy node holds up no others.
+   *
+   * @param mayHaveDeleted the removes of attempts whose outcome is unknown
+   */
+  private void settle(Attempt first, Set<Edit> mayHaveDeleted) {
     Instant giveUp = clock.instant().plus(PATIENCE);
     Attempt attempt = first;
     for (int failures = 1; !attempt.hasWorked(); failures++) {
       prepareRetry(attempt, giveUp);
       List<Edit> edits = attempt.edits;
+      for (int i = 0; attempt.outcome instanceof Outcome.Unknown && i < edits.size(); i++) {
+        if (attempt.results.get(i) == Result.DELETED) {
+          mayHaveDeleted.add(edits.get(i));
+        }
+      }
       if (edits.size() > 1 && isOfItsEdits(attempt.outcome)) {
         for (var half :
             List.of(
                 edits.subList(0, edits.size() / 2),
                 edits.subList(edits.size() / 2, edits.size()))) {
-          settle(store.await(begin(half, 0, null, Result.UNCHANGED)));
+          settle(store.await(begin(half, 0, null, Result.UNCHANGED)), mayHaveDeleted);
         }
         return;
       }
       attempt = store.await(begin(edits, failures, null, Result.UNCHANGED));
     }
-    if (noteAll(attempt) instanceof Edit refused) {
+    if (noteAll(attempt, mayHaveDeleted) instanceof Edit refused) {
       throw new TransferFailure("a hard quota has no room for " + refused.path());
     }
   }
 
   /** Returns the first edit for which a quota has no room, if any. */
-  private @Nullable Edit noteAll(Attempt attempt) {
+  private @Nullable Edit noteAll(Attempt attempt, Set<Edit> mayHaveDeleted) {
     Edit refused = null;
     for (int i = 0; i < attempt.edits.size(); i++) {
       Edit edit = attempt.edits.get(i);
@@ -346,7 +357,10 @@ public final class Editor {
       if (result == Result.OVER_QUOTA
           || (run.isDry && result == Result.CREATED && !forecast.admits(edit))) {
         refused = refused == null ? edit : refused;
-      } else if (result != Result.NAMES_SKIPPED) {
+      } else if (mayHaveDeleted.contains(edit)
+          && (result == Result.NO_NODE || result == Result.DIFFERS)) {
+        note(edit.path(), Result.DELETED);
+      } else {
         note(edit.path(), result);
       }
     }

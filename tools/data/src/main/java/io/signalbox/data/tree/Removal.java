@@ -13,7 +13,7 @@ import java.util.List;
 /**
  * Deletes a subtree, children first. It keeps no record of its progress, since what is left of the
  * subtree is all that a second run has to do. A node that is created meanwhile may stay, with its
- * ancestors.
+ * ancestors. One that is made anew after it was read does stay, so a batch can be sent again.
  */
 public final class Removal {
   /** A node whose descendants are still coming. */
@@ -83,7 +83,7 @@ public final class Removal {
           isSpared ? Result.EPHEMERAL : closed.keepsChild ? Result.HAS_CHILDREN : Result.DELETED);
       return;
     }
-    Edit edit = Edit.remove(path, takesEphemerals);
+    Edit edit = Edit.remove(path, closed.node.czxid(), takesEphemerals);
     if (closed.batch == batches) {
       batch.add(edit);
       batchBytes += edit.weightBytes();

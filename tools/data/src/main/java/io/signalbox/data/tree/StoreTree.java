@@ -5,6 +5,7 @@ import io.signalbox.data.item.Items;
 import io.signalbox.server.quota.QuotaLedger;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Site;
+import io.signalbox.server.schema.cluster.NameOffsets;
 import io.signalbox.server.schema.cluster.StoredFormat;
 import io.signalbox.server.schema.cluster.VersionSkips;
 import io.signalbox.server.schema.events.ChangeStream;
@@ -65,15 +66,22 @@ public record StoreTree(BlockingStore store, boolean readsData) implements TreeS
     } else if (readsData) {
       return new TooLarge(dataBytes);
     }
-    long offset = skips.names().of(node.identity().czxid());
-    if (offset != 0 && node.nextName() != 0) {
-      node = node.with(node.children().skipping(offset, node.children().pzxid()));
-    }
-    return new Found(Items.of(path, node, data), dataBytes);
+    return new Found(Items.of(path, skips.shown(node), data), dataBytes, nextName(node, view));
   }
 
   private static Answer names(ChildrenOf of, Tree tree) {
     List<String> names = tree.childrenAfter(of.path(), of.after(), PAGE_NAMES);
-    return new Names(names, names.size() == PAGE_NAMES);
+    Node parent = Node.NONE;
+    if (tree.view().site(of.path()) instanceof Site site) {
+      tree.view().wantNodeWithoutData(site);
+      parent = tree.view().node(site);
+    }
+    return new Names(names, names.size() == PAGE_NAMES, nextName(parent, tree.view()));
+  }
+
+  private static long nextName(Node node, ReadView view) {
+    return !node.exists() || node.nextName() == 0
+        ? 0
+        : NameOffsets.in(view.get(ChangeStream.markers())).nextName(node);
   }
 }

@@ -22,15 +22,32 @@ public interface TreeSource {
   /** What was read. */
   sealed interface Answer {}
 
-  /** A node, whose data are null if the source leaves them out. */
-  record Found(Item.Node node, int dataBytes) implements Answer {}
+  /**
+   * A node with the Stat that a client reads. Its data are null if the source leaves them out.
+   *
+   * @param nextName the number of its next sequential child, or zero if it has never had a child
+   */
+  record Found(Item.Node node, int dataBytes, long nextName) implements Answer {
+    public Found(Item.Node node, int dataBytes) {
+      this(node, dataBytes, Subtrees.nextName(node));
+    }
+
+    /** The node for a copy or a dump, whose counter is its next name. */
+    public Item.Node withCounter() {
+      return node.withChildrenCreated(nextName - node.lifespan().firstName());
+    }
+  }
 
   record TooLarge(int dataBytes) implements Answer {}
 
   record Missing() implements Answer {}
 
-  /** They are sorted. */
-  record Names(List<String> names, boolean hasMore) implements Answer {}
+  /**
+   * They are sorted.
+   *
+   * @param nextName their parent's at that moment, or zero if the source does not tell
+   */
+  record Names(List<String> names, boolean hasMore, long nextName) implements Answer {}
 
   /** The answers are in the order of the questions. */
   CompletableFuture<List<Answer>> ask(List<Question> questions);

@@ -12,6 +12,7 @@ import io.signalbox.data.tree.TreeSource.NodeAt;
 import io.signalbox.data.tree.TreeSource.Question;
 import io.signalbox.data.tree.TreeSource.TooLarge;
 import io.signalbox.server.schema.keys.Paths;
+import io.signalbox.server.schema.nodes.SequentialName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -38,7 +39,19 @@ public final class Walk implements Iterator<Found> {
   private static final int WINDOW_WEIGHT = 16 * BATCH_WEIGHT;
   private static final int BYTES_A_WEIGHT = 2048;
 
+  /** A parent as it was given, and its counter when a page of its children was read. */
+  private record Parent(long pzxid, long nextName, long laterName) {
+    boolean hasNumberedSince(Item.Node child) {
+      return child.czxid() > pzxid
+          && SequentialName.isBelow(child.path(), laterName)
+          && !SequentialName.isBelow(child.path(), nextName);
+    }
+  }
+
+  private static final Parent NO_PARENT = new Parent(0, 0, 0);
+
   private static final class Place {
+    final Parent parent;
     final int depth;
     int weight;
     boolean isAsked;
@@ -46,7 +59,8 @@ public final class Walk implements Iterator<Found> {
     @Nullable Found found;
     @Nullable Place next;
 
-    Place(int depth, int weight, @Nullable Question question, @Nullable Place next) {
+    Place(Parent parent, int depth, int weight, @Nullable Question question, @Nullable Place next) {
+      this.parent = parent;
       this.depth = depth;
       this.weight = weight;
       this.question = question;
@@ -58,6 +72,7 @@ public final class Walk implements Iterator<Found> {
 
   private final TreeSource source;
   private final int maxDepth;
+  private final boolean keepsToCounters;
   private final Deque<Batch> batches = new ArrayDeque<>();
   private @Nullable Place head;
   private int givenWeight;
@@ -68,9 +83,22 @@ public final class Walk implements Iterator<Found> {
 
   /** It goes only so many levels below the path. */
   public Walk(TreeSource source, String path, int maxDepth) {
+    this(source, path, maxDepth, false);
+  }
+
+  /**
+   * One for a copy or a dump. It passes over the sequential children that came after it had read
+   * their parent, so the counter that it gives is above all that it gives of those.
+   */
+  public static Walk withinCounters(TreeSource source, String path) {
+    return new Walk(source, path, Integer.MAX_VALUE, true);
+  }
+
+  private Walk(TreeSource source, String path, int maxDepth, boolean keepsToCounters) {
+    this.keepsToCounters = keepsToCounters;
     this.source = source;
     this.maxDepth = maxDepth;
-    this.head = new Place(0, 1, new NodeAt(path, false), null);
+    this.head = new Place(NO_PARENT, 0, 1, new NodeAt(path, false), null);
   }
 
   @Override
@@ -147,24 +175,30 @@ public final class Walk implements Iterator<Found> {
 
   private void takeNode(Place place, Found found) {
     Item.Node node = found.node();
+    if (keepsToCounters && place.parent.hasNumberedSince(node)) {
+      return;
+    }
     place.found = found;
     place.weight =
         node.acl().size() + (node.data() == null ? 0 : found.dataBytes() / BYTES_A_WEIGHT);
     if (node.children() > 0 && place.depth < maxDepth) {
       int names = Math.clamp(node.children(), 1, TreeSource.PAGE_NAMES);
-      place.next = new Place(place.depth, names, new ChildrenOf(node.path(), ""), place.next);
+      Parent parent = new Parent(node.pzxid(), found.nextName(), 0);
+      place.next =
+          new Place(parent, place.depth, names, new ChildrenOf(node.path(), ""), place.next);
     }
   }
 
-  private static void takeNames(Place place, String parent, Names page) {
+  private static void takeNames(Place place, String path, Names page) {
+    Parent parent = new Parent(place.parent.pzxid, place.parent.nextName, page.nextName());
     if (page.hasMore()) {
-      var rest = new ChildrenOf(parent, page.names().getLast());
-      place.next = new Place(place.depth, TreeSource.PAGE_NAMES, rest, place.next);
+      var rest = new ChildrenOf(path, page.names().getLast());
+      place.next = new Place(parent, place.depth, TreeSource.PAGE_NAMES, rest, place.next);
     }
     for (String name : page.names().reversed()) {
-      var child = new NodeAt(Paths.child(parent, name), false);
+      var child = new NodeAt(Paths.child(path, name), false);
       if (!child.path().equals(Subtrees.SYSTEM)) {
-        place.next = new Place(place.depth + 1, 1, child, place.next);
+        place.next = new Place(parent, place.depth + 1, 1, child, place.next);
       }
     }
   }

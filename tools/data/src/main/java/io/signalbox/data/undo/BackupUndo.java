@@ -16,17 +16,22 @@ import io.signalbox.data.undo.UndoPlan.Verdict;
 import io.signalbox.server.quota.QuotaCache;
 import io.signalbox.server.recovery.TransferFailure;
 import io.signalbox.server.schema.cluster.Margin;
+import io.signalbox.server.schema.cluster.NameOffsets;
 import io.signalbox.server.schema.cluster.VersionSkips;
 import io.signalbox.server.schema.events.Author;
 import io.signalbox.server.schema.events.ChangeStream;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.nodes.Lifespan;
 import io.signalbox.server.schema.nodes.Node;
+import io.signalbox.server.schema.nodes.SequentialName;
 import io.signalbox.server.tree.PutBack;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,10 +62,17 @@ public final class BackupUndo {
    * What is done for one of the backup's nodes.
    *
    * @param place its path in the store
+   * @param isLeftOut whether it has no parent, or another node is in its way
    */
-  public record Result(String path, String place, Verdict verdict) {}
+  public record Result(String path, String place, Verdict verdict, boolean isLeftOut) {}
 
-  private record Decision(Result result, boolean takesChildren, Optional<PutBack> step) {}
+  /**
+   * @param reapableMillis from when its absence need not mean that a client has deleted it
+   */
+  private record Decision(
+      Result result, boolean takesChildren, Optional<PutBack> step, long reapableMillis) {}
+
+  private static final long NEVER = Long.MAX_VALUE;
 
   private final BlockingStore store;
   private final Undo.Request request;
@@ -73,6 +85,13 @@ public final class BackupUndo {
   private final long backupMillis;
   private final int ephemerals;
   private final VersionSkips lost;
+  private final VersionSkips lostBefore;
+  private final NameOffsets offsets;
+  private final NameOffsets oldOffsets;
+
+  /** Whether the path that was asked for may be a job in a queue. */
+  private final boolean isJob;
+
   private final QuotaCache quotas;
   private final Map<String, Decision> decisions = new LinkedHashMap<>();
 
@@ -82,17 +101,21 @@ public final class BackupUndo {
     this.store = store;
     this.clock = clock;
     this.request = new Undo.Request(path, to, backup.zxid(), Deletions.Choice.NONE, false, false);
-    this.root = request.isInPlace() ? request.widePath() : path;
-    this.then = new Subtree(root);
+    this.lostBefore = backup.versionSkips();
+    this.oldOffsets = lostBefore.names();
+    this.then = new Subtree(request.widePath());
     long lastSet = 0;
     while (backup.hasNext()) {
       if (backup.next() instanceof Item.Node node) {
         lastSet = Math.max(lastSet, node.mtime());
-        if (node.path().equals(root) || isAskedFor(node.path())) {
+        if (node.path().equals(request.widePath()) || isAskedFor(node.path())) {
           then.add(node);
         }
       }
     }
+    this.isJob = request.isOfAJob(then, oldOffsets);
+    this.root = request.isInPlace() && isJob ? request.widePath() : path;
+    then.nodes().keySet().removeIf(it -> !Subtree.contains(root, it));
     backupMillis = backup.note().map(note -> note.begun().toEpochMilli()).orElse(lastSet);
     ephemerals = then.dropEphemerals();
     request.requireRestorable(
@@ -107,6 +130,7 @@ public final class BackupUndo {
       throw new TransferFailure(request.lackOfParent());
     }
     lost = store.look(view -> VersionSkips.in(view.get(ChangeStream.markers())));
+    offsets = store.look(view -> NameOffsets.in(view.get(ChangeStream.markers())));
     quotas = store.newQuotaCache();
   }
 
@@ -118,6 +142,9 @@ public final class BackupUndo {
   /** Without an author it is a dry run. */
   public List<Result> run(@Nullable Author author, Consumer<Progress> progress) {
     decisions.clear();
+    if (author != null && isJob) {
+      JobElsewhere.raiseItsQueue(store, request, author, clock);
+    }
     List<String> paths = then.levelByLevel();
     int batchBytes = Undo.BATCH_BYTES;
     Instant giveUp = clock.instant().plus(Undo.PATIENCE);
@@ -158,8 +185,16 @@ public final class BackupUndo {
   /** Commits from the version that it has read, and tells whether that worked. */
   private boolean attempt(List<String> batch, @Nullable Author author) {
     // A parent may have gone since its own turn, as a container without children soon does.
-    List<String> places =
+    List<String> ancestors =
         batch.stream()
+            .filter(it -> !it.equals(root))
+            .map(Paths::parent)
+            .distinct()
+            .flatMap(it -> reapableFrom(it).stream())
+            .distinct()
+            .toList();
+    List<String> places =
+        Stream.concat(ancestors.stream(), batch.stream())
             .map(request::targetOf)
             .flatMap(it -> it.equals(Paths.ROOT) ? Stream.of(it) : Stream.of(it, Paths.parent(it)))
             .distinct()
@@ -173,9 +208,11 @@ public final class BackupUndo {
       return false;
     }
     long nowMillis = clock.millis();
-    List<Decision> made =
-        batch.stream().map(path -> decide(path, now, author == null, nowMillis)).toList();
-    List<PutBack> steps = made.stream().flatMap(it -> it.step.stream()).toList();
+    Map<String, Decision> made = new LinkedHashMap<>();
+    for (String path : batch) {
+      made.put(path, decide(path, now, made, author == null, nowMillis));
+    }
+    List<PutBack> steps = made.values().stream().flatMap(it -> it.step.stream()).toList();
     if (author != null && !steps.isEmpty()) {
       Outcome outcome =
           store
@@ -189,61 +226,128 @@ public final class BackupUndo {
         return false;
       }
     }
-    made.forEach(it -> decisions.put(it.result.path, it));
+    decisions.putAll(made);
+    steps.forEach(it -> noteChildOf(request.sourceOf(it.path())));
     return true;
   }
 
+  /** The node and its ancestors, for as long as they go by themselves. */
+  private List<String> reapableFrom(String path) {
+    List<String> paths = new ArrayList<>();
+    for (String it = path; decisions.get(it) instanceof Decision made; it = Paths.parent(it)) {
+      if (made.reapableMillis == NEVER) {
+        break;
+      }
+      paths.add(it);
+    }
+    return paths;
+  }
+
+  /** A container that has had a child waits for no others. */
+  private void noteChildOf(String child) {
+    if (!child.equals(root) && old(Paths.parent(child)).identity().lifespan().isContainer()) {
+      decisions.computeIfPresent(
+          Paths.parent(child),
+          (_, it) -> it.reapableMillis == NEVER ? it : new Decision(it.result, true, it.step, 0));
+    }
+  }
+
+  /**
+   * @param made the batch's decisions, to which it adds those for ancestors that come again
+   */
   private Decision decide(
-      String path, Map<String, Optional<PastNode>> nodes, boolean isDryRun, long nowMillis) {
+      String path,
+      Map<String, Optional<PastNode>> nodes,
+      Map<String, Decision> made,
+      boolean isDryRun,
+      long nowMillis) {
     PastNode old = old(path);
     String place = request.targetOf(path);
     PastNode now = requireNonNull(nodes.get(place)).orElse(null);
     if (!path.equals(root) && !requireNonNull(decisions.get(Paths.parent(path))).takesChildren) {
-      return leaving(new Result(path, place, Verdict.HAS_NO_PARENT));
-    } else if (now == null && !isDryRun && !hasParent(place, nodes)) {
-      return leaving(new Result(path, place, Verdict.HAS_NO_PARENT));
+      return leaving(path, Verdict.HAS_NO_PARENT);
     } else if (now == null && hasLapsed(old, nowMillis)) {
-      return leaving(new Result(path, place, Verdict.STAYS_DELETED));
+      return leaving(path, Verdict.STAYS_DELETED);
+    } else if (now == null && !isDryRun && !provideParent(path, nodes, made, nowMillis)) {
+      return leaving(path, Verdict.HAS_NO_PARENT);
     } else if (now == null) {
-      PutBack step =
-          old.creation(
-              place, numbersAbove(old, nowMillis), old.state().children().count() > 0, null);
-      return new Decision(new Result(path, place, Verdict.CREATE), true, Optional.of(step));
-    } else if (now.isEphemeral() || (!path.equals(root) && mayBeAnotherJob(path, now, old))) {
-      return leaving(new Result(path, place, Verdict.DIFFERS));
+      return creating(path, nowMillis);
+    } else if (now.isEphemeral() || (!path.equals(root) && mayBeAnotherJob(path, nodes))) {
+      return leaving(path, Verdict.DIFFERS);
     }
     Verdict verdict = now.hasDataAndAclOf(old) ? Verdict.UNCHANGED : Verdict.DIFFERS;
+    Node state = now.state();
+    boolean hasGoneOn =
+        state.isSameNodeAs(old.state())
+            && offsets.nextName(state) >= oldOffsets.nextName(old.state());
     long counter =
-        now.state().isSameNodeAs(old.state()) ? 0 : counterOf(old, now.identity().ctime());
+        hasGoneOn
+            ? 0
+            : counterOf(old, offsets.of(state.identity().czxid()), state.identity().ctime());
     return new Decision(
-        new Result(path, place, verdict),
+        new Result(path, place, verdict, false),
         true,
-        Optional.of(PutBack.raising(place, counter))
-            .filter(_ -> counter > now.numbers().counter()));
+        Optional.of(PutBack.raising(place, counter)).filter(_ -> counter > state.nextName()),
+        reapableMillis(state.identity().lifespan(), state.content().mtime(), 0));
   }
 
-  private static boolean hasParent(String place, Map<String, Optional<PastNode>> nodes) {
-    return requireNonNull(nodes.get(Paths.parent(place)))
-        .filter(it -> !it.isEphemeral())
-        .isPresent();
+  private Decision creating(String path, long nowMillis) {
+    PastNode old = old(path);
+    String place = request.targetOf(path);
+    PutBack step =
+        old.creation(place, numbersAbove(old, nowMillis), old.state().children().count() > 0, null);
+    return new Decision(
+        new Result(path, place, Verdict.CREATE, false),
+        true,
+        Optional.of(step),
+        reapableMillis(step.lifespan(), nowMillis, PutBack.TIME_FOR_CHILDREN.toMillis()));
+  }
+
+  private static long reapableMillis(Lifespan lifespan, long mtime, long containersMillis) {
+    return !lifespan.isLimited()
+        ? NEVER
+        : mtime + (lifespan.hasTtl() ? lifespan.ttlMillis() : containersMillis);
+  }
+
+  /** Tells whether the node has a parent, once those that were reaped meanwhile are made again. */
+  private boolean provideParent(
+      String path,
+      Map<String, Optional<PastNode>> nodes,
+      Map<String, Decision> made,
+      long nowMillis) {
+    Deque<String> reaped = new ArrayDeque<>();
+    for (String child = path; ; child = Paths.parent(child)) {
+      String parent = Paths.parent(child);
+      Optional<PastNode> now = requireNonNull(nodes.get(Paths.parent(request.targetOf(child))));
+      if (now.filter(it -> !it.isEphemeral()).isPresent() || made.containsKey(parent)) {
+        reaped.forEach(it -> made.put(it, creating(it, nowMillis)));
+        return true;
+      } else if (now.isPresent()
+          || !(decisions.get(parent) instanceof Decision earlier)
+          || earlier.reapableMillis > nowMillis) {
+        return false;
+      }
+      reaped.push(parent);
+    }
   }
 
   /** They lie above those that can have followed the backup's. */
   private Highest numbersAbove(PastNode old, long nowMillis) {
-    Highest had = old.numbers(lost);
+    Highest had = old.numbers(lost).max(old.numbers(lostBefore));
     return new Highest(
         Node.nextVersion((int) (had.version() + margin(Math.max(0, had.version()), nowMillis))),
         Node.nextVersion((int) (had.aversion() + ACL_MARGIN + ageAt(nowMillis).toMinutes())),
-        counterOf(old, nowMillis));
+        counterOf(old, offsets.ofNewParent(), nowMillis));
   }
 
   /**
-   * It lies above what the backup's node can have given out before its successor was made. That
-   * goes by the successor's ctime, so a second run works out the same.
+   * With the successor's offset, it lies above what the backup's node can have given out before
+   * that was made. It goes by the successor's ctime, so a second run works out the same.
    */
-  private long counterOf(PastNode old, long ctime) {
-    long counter = old.numbers().counter();
-    return counter + margin(counter, ctime);
+  private long counterOf(PastNode old, long offset, long ctime) {
+    long counter =
+        old.numbers().counter() + Math.max(0, oldOffsets.of(old.identity().czxid()) - offset);
+    return counter + margin(counter + offset, ctime);
   }
 
   private long margin(long number, long untilMillis) {
@@ -259,11 +363,15 @@ public final class BackupUndo {
    * children. Either kind of undo raises both versions of a node, by which it is known whatever its
    * data.
    */
-  private static boolean mayBeAnotherJob(String path, PastNode now, PastNode old) {
+  private boolean mayBeAnotherJob(String path, Map<String, Optional<PastNode>> nodes) {
+    String place = request.targetOf(path);
+    PastNode old = old(path);
+    PastNode now = requireNonNull(nodes.get(place)).orElseThrow();
+    Node queue = requireNonNull(nodes.get(Paths.parent(place))).orElseThrow().state();
     boolean isRestored =
         now.numbers().aversion() > old.numbers().aversion()
             && now.numbers().version() > old.numbers().version();
-    return Paths.looksNumbered(path)
+    return SequentialName.isBelow(place, offsets.nextName(queue))
         && !now.state().isSameNodeAs(old.state())
         && !isRestored
         && !(old.canBeKnownBy(now.state().content().length())
@@ -277,8 +385,10 @@ public final class BackupUndo {
         && node.state().content().mtime() + lifespan.ttlMillis() < nowMillis;
   }
 
-  private static Decision leaving(Result result) {
-    return new Decision(result, false, Optional.empty());
+  private Decision leaving(String path, Verdict verdict) {
+    var result =
+        new Result(path, request.targetOf(path), verdict, verdict != Verdict.STAYS_DELETED);
+    return new Decision(result, false, Optional.empty(), NEVER);
   }
 
   private PastNode old(String path) {

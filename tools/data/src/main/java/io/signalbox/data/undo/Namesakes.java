@@ -88,7 +88,7 @@ final class Namesakes {
       case NodeChange.DataSet set when Paths.looksNumbered(path) ->
           before.ifPresent(
               it -> laterData.computeIfAbsent(it, _ -> new HashSet<>()).add(checksum(set.data())));
-      case NodeChange.CounterRaised(long by) when original.nodes().containsKey(path) -> {
+      case NodeChange.CounterRaised(long by) when by > 0 && original.nodes().containsKey(path) -> {
         long end = requireNonNull(original.nodes().get(path)).numbers().counter() + by;
         long first = original.highestAt(path).counter();
         spares.computeIfAbsent(path, _ -> new ArrayList<>()).add(new Spare(first, end - first));

@@ -5,6 +5,7 @@ import io.signalbox.data.access.BlockingStore;
 import io.signalbox.data.access.Progress;
 import io.signalbox.data.archive.Archive;
 import io.signalbox.data.archive.Gap;
+import io.signalbox.data.archive.PastNode;
 import io.signalbox.data.archive.Subtree;
 import io.signalbox.data.archive.When;
 import io.signalbox.data.stream.StreamReader;
@@ -23,6 +24,7 @@ import io.signalbox.server.schema.events.UndoNote;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.keys.TransactionBuilder;
 import io.signalbox.server.schema.nodes.Node;
+import io.signalbox.server.schema.nodes.SequentialName;
 import io.signalbox.server.tree.PutBack;
 import java.time.Duration;
 import java.time.Instant;
@@ -81,6 +83,15 @@ public final class Undo {
       return Paths.looksNumbered(path) ? Paths.parent(path) : path;
     }
 
+    /**
+     * Whether its parent, which a tree at the {@link #widePath} has, can have numbered the path.
+     */
+    boolean isOfAJob(Subtree tree, NameOffsets offsets) {
+      return !widePath().equals(path)
+          && tree.nodes().get(widePath()) instanceof PastNode queue
+          && SequentialName.isBelow(path, offsets.nextName(queue.state()));
+    }
+
     String targetOf(String source) {
       return isInPlace() ? source : to + source.substring(path.length());
     }
@@ -124,6 +135,7 @@ public final class Undo {
   private final Optional<Timeline> branch;
   private final int ephemerals;
   private final UndoPlan plan;
+  private final boolean isOfAJob;
   private Archive archive;
 
   /** The plan knows of every change through this. */
@@ -149,7 +161,9 @@ public final class Undo {
     VersionSkips lost = store.look(view -> VersionSkips.in(view.get(ChangeStream.markers())));
     Subtree target = new Subtree(request.isInPlace() ? request.widePath() : request.to, lost);
     Subtree original =
-        request.isInPlace() || !request.choice.isMade() ? target : new Subtree(request.widePath());
+        request.isInPlace() || (!request.choice.isMade() && !Paths.looksNumbered(request.path))
+            ? target
+            : new Subtree(request.widePath());
     List<Gap> gaps = archive.gapsAfter(request.zxid);
     if (gaps.isEmpty()) {
       position = request.zxid;
@@ -167,6 +181,7 @@ public final class Undo {
     ephemerals = source.dropEphemerals();
     request.requireRestorable(source.nodes().keySet(), ephemerals);
     NameOffsets offsets = store.look(view -> NameOffsets.in(view.get(ChangeStream.markers())));
+    isOfAJob = request.isOfAJob(original, offsets);
     plan = new UndoPlan(request, source, original, target, offsets);
     readArchiveThrough(archive.end().zxid());
     catchUp();
@@ -238,6 +253,9 @@ public final class Undo {
   /** Returns once nothing is left to do. */
   public void run(Author operator, Consumer<Progress> progress) {
     Author author = new UndoNote(request.overwrites, OptionalLong.empty()).by(operator);
+    if (isOfAJob) {
+      JobElsewhere.raiseItsQueue(store, request, author, clock);
+    }
     for (var due = due(); !due.isEmpty(); due = due()) {
       catchUp();
       while (!due.isEmpty()) {

@@ -5,6 +5,7 @@ import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Row;
 import io.signalbox.server.schema.keys.Keyspace;
 import io.signalbox.server.schema.keys.TransactionBuilder;
+import io.signalbox.server.schema.nodes.Node;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,20 @@ public record NameOffsets(List<Step> steps) {
       }
     }
     return 0;
+  }
+
+  /** The number of the node's next sequential child, were it created now if it is missing. */
+  public long nextName(Node node) {
+    return node.exists() ? node.nextName() + of(node.identity().czxid()) : ofNewParent();
+  }
+
+  public long ofNewParent() {
+    return of(Long.MAX_VALUE);
+  }
+
+  /** No parent has more. */
+  public long highest() {
+    return steps.stream().mapToLong(Step::offset).max().orElse(0);
   }
 
   /** These, with so many more names skipped under each parent that is created after the zxid. */

@@ -207,8 +207,13 @@ public record Timeline(
     into.dependOn(Keyspace.timeline());
     into.add(new Mutation.Set(Keyspace.timeline(), encodeWhole()));
     nameOffsets.announce(into);
-    VersionSkips.announce(
-        forks.stream().map(Fork::skip).filter(it -> it.versions() > 0).toList(), into);
+    VersionSkips.announce(versionSkips().skips(), into);
+  }
+
+  /** As the servers of this branch have them. */
+  public VersionSkips versionSkips() {
+    List<Skip> skips = forks.stream().map(Fork::skip).filter(it -> it.versions() > 0).toList();
+    return new VersionSkips(skips, nameOffsets);
   }
 
   /** It begins as {@link #encode} does, so Signalbox 0.4 can read it. */

@@ -59,9 +59,13 @@ public record VersionSkips(List<Skip> skips, NameOffsets names) {
     if (skips.isEmpty() || node.children().created() == 0) {
       return node;
     }
-    long czxid = node.identity().czxid();
-    long skipped = Math.min(Margin.stepFrom(0, since(czxid)), names.of(czxid));
+    long skipped = shownNames(node.identity().czxid(), node.children().created());
     return node.with(node.children().skipping(skipped, node.pzxid()));
+  }
+
+  /** How many that is. */
+  public long shownNames(long czxid, long childrenCreated) {
+    return childrenCreated == 0 ? 0 : Math.min(Margin.stepFrom(0, since(czxid)), names.of(czxid));
   }
 
   /** A negative zxid is one of the transaction under way. */

@@ -9,6 +9,14 @@ public record SequentialName(String prefix, long number) {
     return new SequentialName(path.substring(0, start), Long.parseLong(path.substring(start)));
   }
 
+  /**
+   * Whether a parent with this next name can have given the path out. Ten digits that its counter
+   * has not reached are something else, such as a time or an id.
+   */
+  public static boolean isBelow(String path, long nextName) {
+    return Paths.looksNumbered(path) && of(path).number < nextName;
+  }
+
   /** The path with the same prefix. */
   public String withNumber(long other) {
     return Paths.numbered(prefix, other);

@@ -1,0 +1,178 @@
+package io.signalbox.cli.tree;
+
+import io.signalbox.data.item.Item;
+import io.signalbox.data.tree.Subtrees;
+import io.signalbox.server.schema.keys.Paths;
+import io.signalbox.server.schema.nodes.SequentialName;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the counters that a dump's parents need beyond what their lines say. A line's counter
+ * stands, but for children that follow closely on it, as in an edited dump. Without one, a number
+ * that may be sequential is covered if that is cheap, and otherwise the operator must say
+ * (journal/decisions/operations/a-copy-has-its-counter-from-the-start.md).
+ */
+final class DumpCounters {
+  /** Children follow closely if they skip no more names than this, and so many for each of them. */
+  private static final long CLOSE = 1000;
+
+  private static final long CLOSE_A_CHILD = 10;
+
+  /** A tenth of the fewest names that a restore skips. */
+  private static final long CHEAP = 100_000;
+
+  /** Ten digits from here on are mostly times in seconds. */
+  private static final long FIRST_TIME = 1_000_000_000;
+
+  /** A longer number seldom has so many zeros in its middle. */
+  private static final long FIRST_ID = 100_000_000;
+
+  /** A parent's child may be sequential, and far above its counter. */
+  static final class Doubt extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final String parent;
+    private final long parentsLine;
+    private final long line;
+    private final long nextName;
+
+    private Doubt(String parent, long parentsLine, long line, long nextName) {
+      this.parent = parent;
+      this.parentsLine = parentsLine;
+      this.line = line;
+      this.nextName = nextName;
+    }
+
+    String parent() {
+      return parent;
+    }
+
+    /** Zero if the dump lacks the parent. */
+    long parentsLine() {
+      return parentsLine;
+    }
+
+    long line() {
+      return line;
+    }
+
+    long nextName() {
+      return nextName;
+    }
+  }
+
+  /** Of the children that are about equally far ahead of a counter. */
+  private record Band(long children, long highest) {
+    Band plus(Band other) {
+      return new Band(children + other.children, Math.max(highest, other.highest));
+    }
+  }
+
+  private static final class Parent {
+    final String place;
+    final long line;
+    final boolean hasCounter;
+    final long counter;
+    final NavigableMap<Integer, Band> bands = new TreeMap<>();
+    long children;
+    @Nullable SequentialName last;
+    long doubtful = -1;
+    long doubtfulLine;
+
+    Parent(String place, Item.@Nullable Node node) {
+      this.place = place;
+      this.line = node == null ? 0 : DumpReader.lineOf(node);
+      this.hasCounter = node != null && DumpReader.hasCounter(node);
+      this.counter = node == null ? 0 : Subtrees.nextName(node);
+    }
+
+    void add(String child, long itsLine) {
+      children++;
+      if (!Paths.looksNumbered(child) || SequentialName.isBelow(child, counter)) {
+        return;
+      }
+      SequentialName name = SequentialName.of(child);
+      int band = Long.SIZE - Long.numberOfLeadingZeros(name.number() - counter);
+      bands.merge(band, new Band(1, name.number()), Band::plus);
+      if (!hasCounter && name.number() > doubtful && mayBeSequential(name)) {
+        doubtful = name.number();
+        doubtfulLine = itsLine;
+      }
+      last = name;
+    }
+
+    private boolean mayBeSequential(SequentialName name) {
+      boolean isInARow = new SequentialName(name.prefix(), name.number() - 1).equals(last);
+      return Character.isDigit(name.prefix().charAt(name.prefix().length() - 1))
+          ? isInARow && name.number() < FIRST_ID
+          : isInARow || name.number() < FIRST_TIME;
+    }
+
+    /** It is above the children that follow closely. */
+    long closeCounter() {
+      long next = counter;
+      long followers = 0;
+      for (Band band : bands.values()) {
+        followers += band.children;
+        if (band.highest - counter < CLOSE + CLOSE_A_CHILD * followers) {
+          next = band.highest + 1;
+        }
+      }
+      return next;
+    }
+  }
+
+  private final ToLongFunction<String> liveNextName;
+  private final Deque<Parent> open = new ArrayDeque<>();
+  private final Map<String, Long> nextNames = new HashMap<>();
+
+  DumpCounters(ToLongFunction<String> liveNextName) {
+    this.liveNextName = liveNextName;
+  }
+
+  /** Takes the nodes in {@linkplain Subtrees#ORDER order}. It may throw a {@link Doubt}. */
+  void add(Item.Node node, String place) {
+    while (!open.isEmpty() && !Subtrees.contains(open.peek().place, place)) {
+      close(open.pop());
+    }
+    if (node.owner() != 0) {
+      return;
+    } else if (!place.equals(Paths.ROOT)) {
+      if (open.isEmpty() || !open.peek().place.equals(Paths.parent(place))) {
+        open.push(new Parent(Paths.parent(place), null));
+      }
+      open.element().add(place, DumpReader.lineOf(node));
+    }
+    open.push(new Parent(place, node));
+  }
+
+  /** The counters by their places. It may throw a {@link Doubt}. */
+  Map<String, Long> finish() {
+    while (!open.isEmpty()) {
+      close(open.pop());
+    }
+    return nextNames;
+  }
+
+  private void close(Parent parent) {
+    long next = parent.closeCounter();
+    if (parent.doubtful >= next + CHEAP
+        && parent.doubtful >= liveNextName.applyAsLong(parent.place) + CHEAP) {
+      throw new Doubt(parent.place, parent.line, parent.doubtfulLine, parent.doubtful + 1);
+    }
+    next = Math.max(next, parent.doubtful + 1);
+    if (next > 0 && parent.line != 0) {
+      next = Math.max(next, parent.children);
+    }
+    if (next > parent.counter) {
+      nextNames.put(parent.place, next);
+    }
+  }
+}

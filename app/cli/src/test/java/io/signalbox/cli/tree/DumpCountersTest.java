@@ -1,0 +1,80 @@
+package io.signalbox.cli.tree;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.signalbox.data.item.Item;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DumpCountersTest {
+  private static final String BARE = "{\"path\":\"/q\"}";
+  private static final String ABSENT = "";
+
+  private long liveNextName;
+
+  @ParameterizedTest
+  @ValueSource(strings = {BARE, ABSENT, "{\"path\":\"/q\",\"nextSequence\":25000}"})
+  void timesAndIdsMoveNoCounter(String parent) {
+    assertThat(counters(parent, new Random(1).longs(25_000, 0, Long.MAX_VALUE).boxed())).isEmpty();
+    assertThat(counters(parent, days(1_790_000_005_123L, 86_400_000))).isEmpty();
+    assertThat(counters(parent, days(1_790_000_000L, 86_400))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {BARE, ABSENT})
+  void jobsWithoutACounterAreCovered(String parent) {
+    assertThat(counters(parent, jobs(15, 20))).containsExactly(Map.entry("/q", 20L));
+    assertThat(counters(parent, jobs(70_000, 70_001))).containsExactly(Map.entry("/q", 70_001L));
+    assertThat(counters(parent, jobs(0, 150_000))).containsExactly(Map.entry("/q", 150_000L));
+  }
+
+  @Test
+  void aCounterStandsButForJobsThatFollowCloselyOnIt() {
+    String parent = "{\"path\":\"/q\",\"nextSequence\":6000}";
+
+    assertThat(counters(parent, jobs(100, 6000))).isEmpty();
+    assertThat(counters(parent, jobs(6200, 9000))).containsExactly(Map.entry("/q", 9000L));
+    assertThat(counters(parent, jobs(500_000, 500_010))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {500_000, 147_400_000, 1_500_000_000})
+  void highNumbersNeedACounterFromTheDumpOrTheTree(long first) {
+    for (String parent : List.of(BARE, ABSENT)) {
+      assertThatThrownBy(() -> counters(parent, jobs(first, first + 2)))
+          .isInstanceOfSatisfying(
+              DumpCounters.Doubt.class, it -> assertThat(it.nextName()).isEqualTo(first + 2));
+    }
+    assertThat(counters("{\"path\":\"/q\",\"nextSequence\":0}", jobs(first, first + 2))).isEmpty();
+
+    liveNextName = first;
+    assertThat(counters(ABSENT, jobs(first, first + 2))).containsEntry("/q", first + 2);
+  }
+
+  private static Stream<Long> days(long first, long aDay) {
+    return LongStream.range(0, 240).mapToObj(day -> first + day * aDay);
+  }
+
+  private static Stream<String> jobs(long from, long to) {
+    return LongStream.range(from, to).mapToObj("job-%010d"::formatted);
+  }
+
+  private Map<String, Long> counters(String parent, Stream<?> names) {
+    List<String> lines = new ArrayList<>(parent.isEmpty() ? List.of() : List.of(parent));
+    names.map("{\"path\":\"/q/%s\"}"::formatted).sorted().forEach(lines::add);
+    DumpCounters counters = new DumpCounters(_ -> liveNextName);
+    for (int i = 0; i < lines.size(); i++) {
+      Item.Node node = DumpLine.parse(lines.get(i), i + 1L);
+      counters.add(node, node.path());
+    }
+    return counters.finish();
+  }
+}
