@@ -2,6 +2,7 @@ package io.signalbox.importer;
 
 import io.signalbox.cli.Signalbox;
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.common.Drafts;
 import io.signalbox.cli.common.HelpOption;
 import io.signalbox.cli.common.PrivateFiles;
 import io.signalbox.cli.store.ClusterOptions;
@@ -101,8 +102,7 @@ public final class ExportCommand implements Runnable {
         export.endDoubtfulSessions();
       }
       // Only its owner can read it, as is right for nodes whose ACLs guard them.
-      Path partial = Files.createTempDirectory(dataDirectory, DataFiles.FOLDER + ".partial.");
-      partial.toFile().deleteOnExit();
+      Path partial = Drafts.newFolder(dataDirectory, DataFiles.FOLDER + ".partial.");
       if (backup == null) {
         exportStore(export, partial, report);
       } else {

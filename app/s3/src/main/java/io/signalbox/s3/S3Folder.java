@@ -15,7 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -40,6 +43,8 @@ final class S3Folder implements BackupFolder {
   private static final int MAX_PARTS = 10_000;
 
   private static final int MAX_RACES = 10;
+
+  private static final Set<Integer> PASSING_STATUSES = Set.of(408, 429, 500, 502, 503, 504);
 
   /** The metadata by which a writer knows its own object, if the answer to its write was lost. */
   private static final String WRITER = "signalbox-upload";
@@ -134,7 +139,6 @@ final class S3Folder implements BackupFolder {
           : new NoSuchFileException(addressOf(name));
     }
     Path copy = Files.createTempFile(scratch, "download", ".partial");
-    copy.toFile().deleteOnExit();
     try {
       try (OutputStream out = Files.newOutputStream(copy)) {
         download(name, head.get(), out);
@@ -164,7 +168,15 @@ final class S3Folder implements BackupFolder {
 
   @Override
   public String readText(String name) throws IOException {
-    return textOf(name, head(name));
+    try {
+      return textOf(name, head(name));
+    } catch (IOException failure) {
+      // A bucket's policy may deny even a look at what is not there.
+      if (!(failure instanceof Unavailable) && names().contains(name)) {
+        throw new Unavailable(String.valueOf(failure.getMessage()), failure);
+      }
+      throw failure;
+    }
   }
 
   @Override
@@ -272,12 +284,18 @@ final class S3Folder implements BackupFolder {
     }
 
     void sendWhole(byte[] bytes) {
-      client.putObject(
-          it -> {
-            it.bucket(bucket).key(key).metadata(metadata).contentMD5(Md5Utils.md5AsBase64(bytes));
-            tag.ifPresentOrElse(it::ifMatch, () -> it.ifNoneMatch("*"));
-          },
-          RequestBody.fromBytes(bytes));
+      var _ =
+          sending(
+              () ->
+                  client.putObject(
+                      it -> {
+                        it.bucket(bucket)
+                            .key(key)
+                            .metadata(metadata)
+                            .contentMD5(Md5Utils.md5AsBase64(bytes));
+                        tag.ifPresentOrElse(it::ifMatch, () -> it.ifNoneMatch("*"));
+                      },
+                      RequestBody.fromBytes(bytes)));
     }
 
     void sendInParts(InputStream in, int partBytes) throws IOException {
@@ -308,10 +326,30 @@ final class S3Folder implements BackupFolder {
     private CompletedPart sendPart(String id, int number, byte[] bytes) {
       String md5 = Md5Utils.md5AsBase64(bytes);
       var sent =
-          client.uploadPart(
-              it -> it.bucket(bucket).key(key).uploadId(id).partNumber(number).contentMD5(md5),
-              RequestBody.fromBytes(bytes));
+          sending(
+              () ->
+                  client.uploadPart(
+                      it ->
+                          it.bucket(bucket)
+                              .key(key)
+                              .uploadId(id)
+                              .partNumber(number)
+                              .contentMD5(md5),
+                      RequestBody.fromBytes(bytes)));
       return CompletedPart.builder().partNumber(number).eTag(sent.eTag()).build();
+    }
+  }
+
+  /**
+   * The client ends an attempt that takes too long by an interrupt, and by closing its socket. A
+   * write to a stalled TLS socket holds that close up for ever, and only on a virtual thread does
+   * the interrupt end it.
+   */
+  private static <T> T sending(Supplier<T> request) {
+    try {
+      return CompletableFuture.supplyAsync(request, Thread::startVirtualThread).join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof SdkException cause ? cause : failure;
     }
   }
 
@@ -334,6 +372,11 @@ final class S3Folder implements BackupFolder {
             default -> why;
           };
     }
-    return new IOException(why, failure);
+    return mayPass(failure) ? new Unavailable(why, failure) : new IOException(why, failure);
+  }
+
+  private static boolean mayPass(SdkException failure) {
+    return !(failure instanceof S3Exception refusal)
+        || PASSING_STATUSES.contains(refusal.statusCode());
   }
 }

@@ -1,6 +1,7 @@
 package io.signalbox.cli.transfer;
 
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.common.Drafts;
 import io.signalbox.cli.common.Positive;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.contract.Limits;
@@ -53,7 +54,7 @@ import picocli.CommandLine.Spec;
       "Writes every node and session, as of one zxid, to a file. The cluster goes on serving.",
       "The file is replaced only once the new one is whole. It needs about twice its size free.",
       "In a folder, each backup is named by its time. For s3://BUCKET/KEY it takes AWS_REGION,"
-          + " AWS_ENDPOINT_URL and the credentials as AWS's own command does."
+          + " AWS_ENDPOINT_URL, AWS_CA_BUNDLE and the credentials as AWS's own command does."
     })
 public final class BackupCommand implements Runnable {
   @Spec private CommandSpec spec;
@@ -158,24 +159,33 @@ public final class BackupCommand implements Runnable {
   }
 
   private void backUp(BackupAddress to, TransferReport report) throws IOException {
+    Path folder = to.folder().draftDirectory();
+    String prefix = (to.isSeries() ? "signalbox" : to.name()) + ".";
+    // Only its owner can read it, as is right for sessions' passwords.
+    Path partial = Drafts.newFile(folder, prefix);
     try (Target target = new Target(cluster.configuration());
-        Spool spool = new Spool(newDraft(to))) {
+        Spool spool = new Spool(Files.createTempFile(folder, prefix, ".partial"))) {
       if (!isPlannedMove) {
-        backUp(target, spool, to, 0, report);
+        backUp(target, spool, partial, to, 0, report);
         return;
       } else if (target.watchForServers().getAsBoolean()) {
         throw new CommandFailure(
             "a server is running, and the store was left as it is: stop every server first");
       }
       Move move = target.stopForMove();
-      move.during(() -> backUp(target, spool, to, move.id(), report));
+      move.during(() -> backUp(target, spool, partial, to, move.id(), report));
       report.say(
           "The store is stopped. Restore this with --planned-move, or go back with 'signalbox reopen'");
     }
   }
 
   private void backUp(
-      Target target, Spool spool, BackupAddress to, long move, TransferReport report) {
+      Target target,
+      Spool spool,
+      Path partial,
+      BackupAddress to,
+      long move,
+      TransferReport report) {
     BlockingStore store = target.blocking();
     Instant begun = Instant.now();
     BooleanSupplier servers = target.watchForServers();
@@ -216,8 +226,6 @@ public final class BackupCommand implements Runnable {
     try {
       Replacement replacement = new Replacement(to, begun);
       report.say("Writing " + replacement.address());
-      Path partial = newDraft(to);
-      partial.toFile().deleteOnExit();
       Inventory inventory =
           write(partial, replacement, zxid, loadedZxid, after.move(), note, spool, watches);
       replacement.putInPlace(partial);
@@ -286,11 +294,5 @@ public final class BackupCommand implements Runnable {
       out.force(true);
     }
     return inventory;
-  }
-
-  /** Only its owner can read it, as is right for sessions' passwords. */
-  private static Path newDraft(BackupAddress to) throws IOException {
-    String name = to.isSeries() ? "signalbox" : to.name();
-    return Files.createTempFile(to.folder().draftDirectory(), name + ".", ".partial");
   }
 }

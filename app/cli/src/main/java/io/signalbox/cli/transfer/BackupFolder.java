@@ -21,6 +21,15 @@ public interface BackupFolder extends AutoCloseable {
     BackupFolder open(String bucket, String prefix, Path scratch) throws IOException;
   }
 
+  /** The folder has failed in a way that may pass, or keeps back a file that it has. */
+  final class Unavailable extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public Unavailable(String why, Throwable cause) {
+      super(why, cause);
+    }
+  }
+
   /** As the operator would write it. */
   String addressOf(String name);
 

@@ -2,6 +2,7 @@ package io.signalbox.cli.transfer;
 
 import static java.util.stream.Collectors.joining;
 
+import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.data.cutover.LastRestore;
 import io.signalbox.data.cutover.Notes;
 import io.signalbox.data.cutover.Plan;
@@ -100,6 +101,11 @@ public record NoteFiles(
     for (NoteFile file : filesOf(tree)) {
       try {
         file.folder.updateText(file.name, text -> adding(entry, text, file));
+      } catch (BackupFolder.Unavailable failure) {
+        throw new CommandFailure(
+            "cannot write %s, which keeps a later restore from repeating sequential names"
+                .formatted(file),
+            failure);
       } catch (IOException _) {
         TransferReport.warn(
             "cannot write %s, so a later restore's sequential names may lie below this one's"
@@ -144,6 +150,10 @@ public record NoteFiles(
   private static List<Entry> read(NoteFile file) {
     try {
       return parse(file.folder.readText(file.name), file);
+    } catch (BackupFolder.Unavailable failure) {
+      throw new CommandFailure(
+          "cannot read %s, which says how far earlier restores have counted".formatted(file),
+          failure);
     } catch (IOException _) {
       return unreadable(file);
     }

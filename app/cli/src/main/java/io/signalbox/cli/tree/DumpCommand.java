@@ -3,6 +3,7 @@ package io.signalbox.cli.tree;
 import static java.util.Objects.requireNonNull;
 
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.cli.common.Drafts;
 import io.signalbox.cli.common.PrivateFiles;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.data.item.Item;
@@ -56,8 +57,7 @@ final class DumpCommand implements Runnable {
         throw new CommandFailure(file + " is no plain file: leave --output out, and redirect");
       }
       Path folder = requireNonNull(file.toAbsolutePath().getParent());
-      Path draft = Files.createTempFile(folder, "." + file.getFileName(), ".partial");
-      draft.toFile().deleteOnExit();
+      Path draft = Drafts.newFile(folder, "." + file.getFileName());
       long count;
       try (OutputStream out = Files.newOutputStream(draft)) {
         count = write(nodes, new Output(out));

@@ -127,6 +127,53 @@ class S3BackupTest {
   }
 
   @Test
+  void aRestoreStopsIfS3FailsAtItsNoteAndCanBeRunAgain() throws Exception {
+    backUp(FILE).orThrow();
+    loseCluster("second");
+
+    for (String method : List.of("HEAD", "PUT")) {
+      s3.cutsRequest = it -> it.startsWith(method) && it.contains(".signalbox-last-restore");
+      Launcher.Result result = run("restore", "--dir", cluster.directory(), FILE);
+      assertThat(result.output()).contains("cannot", ".signalbox-last-restore");
+      assertThat(result.status()).isOne();
+    }
+
+    s3.cutsRequest = _ -> false;
+    run("restore", "--dir", cluster.directory(), FILE).orThrow();
+  }
+
+  @Test
+  void aProfileGivesTheKeysAndTheRegion() throws Exception {
+    Map<String, String> environment = s3.environment();
+    String profile =
+        """
+        [profile site]
+        region = eu-north-1
+        aws_access_key_id = %s
+        aws_secret_access_key = %s
+        """
+            .formatted(
+                environment.remove("AWS_ACCESS_KEY_ID"),
+                environment.remove("AWS_SECRET_ACCESS_KEY"));
+    environment.remove("AWS_REGION");
+    environment.put("AWS_DEFAULT_PROFILE", "site");
+    environment.put(
+        "AWS_CONFIG_FILE", Files.writeString(directory.resolve("config"), profile).toString());
+    var isSignedForIt = new AtomicBoolean();
+    s3.cutsRequest =
+        it -> {
+          isSignedForIt.compareAndSet(false, it.contains("/eu-north-1/s3/"));
+          return false;
+        };
+
+    run(environment, "backup", "--dir", cluster.directory(), FILE).orThrow();
+
+    assertThat(isSignedForIt).isTrue();
+    environment.put("AWS_CA_BUNDLE", directory.resolve("config").toString());
+    assertThat(run(environment, "backup", "verify", FILE).output()).contains("AWS_CA_BUNDLE");
+  }
+
+  @Test
   void eachMistakeIsExplainedInOneLine() throws Exception {
     Map<String, String> wrongKey = s3.environment();
     wrongKey.put("AWS_SECRET_ACCESS_KEY", "wrong");
