@@ -23,7 +23,7 @@ Paths not taken, none of them built or measured:
 - **`RemoveRecursive` for each small subtree.** A flat directory gains nothing from it, it cannot spare an ephemeral, and it reads a level at a time within one version.
 - **One range clear.** It would be instant, but has no events, no quota counts and nothing for the archive.
 - **A saved cursor for a second run.** What is left of a subtree is the record of a removal. A second copy reads both sides again, which also finds what has changed.
-- **The counter of a copied queue set when it is created,** as the undo does. Its children then add to it, so each copy of a copy would double it. It is raised after the children, and only if some names are missing.
+- **The counter of a copied queue set when it is created,** as the undo does. Its children then add to it, so each copy of a copy would double it. It is raised after the children, and only if some names are missing. That gave names out twice, so [a copy now has its counter from the start](a-copy-has-its-counter-from-the-start.md).
 - **A new kind of author in the change stream.** That would change a stored format, and `restore` would not select its deletions. A run signs as a client, with a random number for its session.
 - **`get` that writes raw bytes unless it has a terminal.** A pipe into `less` or `head` still ends at one, and escaped output would be a silent corruption in `get > file`. It prints plain text exactly, and refuses anything else without `--raw` or `--json`.
 
