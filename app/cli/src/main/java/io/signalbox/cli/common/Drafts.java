@@ -54,7 +54,8 @@ public final class Drafts {
     return draft.resolveSibling("." + draft.getFileName() + LOCK);
   }
 
-  private static void release(Path draft, FileChannel lock) {
+  /** One at a time, since a draft may lie in another. */
+  private static synchronized void release(Path draft, FileChannel lock) {
     try (lock) {
       delete(draft);
     } catch (IOException | UncheckedIOException _) {
