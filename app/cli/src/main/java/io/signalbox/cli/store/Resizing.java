@@ -33,6 +33,9 @@ import java.util.stream.IntStream;
 public final class Resizing {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
+  /** Each look is a handshake with every node, on links that a long move needs for itself. */
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(2);
+
   /** Copying takes as long as it takes. Only a move that is held up by a fault is given up on. */
   private static final Duration MAX_STALL = Duration.ofMinutes(1);
 
@@ -160,7 +163,8 @@ public final class Resizing {
   }
 
   private StoreStatus follow(StoreQuestion question, Predicate<StoreStatus> isDone) {
-    long movedNanos = System.nanoTime();
+    long beganNanos = System.nanoTime();
+    long movedNanos = beganNanos;
     while (true) {
       Optional<Layout> before = newest;
       StoreStatus status = ask(question);
@@ -178,7 +182,11 @@ public final class Resizing {
             "nothing has moved for a minute, and %s. Mend that, and run this command again"
                 .formatted(fault.get()));
       }
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      LockSupport.parkNanos(
+          Math.clamp(
+              (System.nanoTime() - beganNanos) / 20,
+              POLL_INTERVAL.toNanos(),
+              MAX_POLL_INTERVAL.toNanos()));
     }
   }
 
