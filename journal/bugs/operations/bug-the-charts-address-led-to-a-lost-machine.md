@@ -6,10 +6,11 @@
 
 **Cause.** The notes gave one address, the Service, which keeps a dead pod for 40 to 50 s. A Java client gives each attempt its timeout divided by the number of its addresses.
 
-**Fix.** The notes and the guide give every server's name. A name follows a new pod only after the name server's 30 s and Java's 30 s, so the servers' `minReadySeconds` is 60.
+**Fix.** The notes and the guide give every server's name. A name follows a new pod only after the name server's 30 s and Java's 30 s, so the servers' `minReadySeconds` adds up to 60 over an update.
+We first gave each server 60. The controller then waited 96 and 121 s between them, which came close to the five minutes of `helm upgrade --wait`.
 
 **Not chosen,** all on paper. A Service for each server needs no wait, but adds an object for each. The Service as a fourth address gives a client a second way to the dead pod, at a quarter of its timeout. A headless Service is still one address to the Java client.
 
-**Cost.** An update takes a minute more for each server after the first. A client that keeps the old address is as exposed as before.
+**Cost.** An update takes one or two minutes more. A client that keeps the old address is as exposed as before.
 
 **Test.** `ChartTest.itsNotesGiveClientsEveryServersName`.

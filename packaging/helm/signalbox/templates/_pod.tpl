@@ -47,8 +47,9 @@ podManagementPolicy: Parallel
 updateStrategy:
   type: RollingUpdate
   rollingUpdate: {partition: 0}
-# A server's new address takes this long to pass the caches of the name server and of a Java client.
-minReadySeconds: {{ eq (last .) "server" | ternary 60 5 }}
+# A new address takes a minute to pass the caches of the name server and of a Java client. So in
+# an update the last server stops that long after the first is back.
+minReadySeconds: {{ eq (last .) "server" | ternary (div 60 (max 1 (sub $root.Values.server.replicas 1))) 5 | max 5 }}
 selector:
   matchLabels:
     {{- include "signalbox.selector" . | nindent 4 }}
