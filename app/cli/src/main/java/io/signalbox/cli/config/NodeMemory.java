@@ -104,7 +104,7 @@ public record NodeMemory(long totalBytes, long availableBytes, int nodes, String
     if ((configured.isPresent() && hasMax) || memory < MIN_HEAP) {
       return List.of();
     }
-    return options(memory, storesLargestHeap(memory), storesUsualHeap(memory));
+    return options(memory, memory, storesLargestHeap(memory), storesUsualHeap(memory));
   }
 
   /**
@@ -123,7 +123,8 @@ public record NodeMemory(long totalBytes, long availableBytes, int nodes, String
     long usual =
         Math.min(ofStore, storesUsualHeap(memory))
             + Math.min(ofServer, Math.max(MIN_HEAP, serversFirstHeap()));
-    List<String> options = options(memory, ofStore + ofServer, usual);
+    // A server's buffers lie outside the heap, and it bounds them by its part of that.
+    List<String> options = options(memory, memory + ofServer, ofStore + ofServer, usual);
     options.add("-D" + STORE_HEAP + "=" + ofStore);
     return options;
   }
@@ -144,10 +145,10 @@ public record NodeMemory(long totalBytes, long availableBytes, int nodes, String
     return Math.clamp(memory / MEMORY_PER_LARGE_HEAP, MAX_HEAP, 2 * MAX_HEAP);
   }
 
-  private List<String> options(long memory, long largest, long soft) {
+  private List<String> options(long memory, long direct, long largest, long soft) {
     boolean isTouched = !given.contains("-Xmx") || given.contains("-Xms");
     List<String> options = new ArrayList<>();
-    addUnlessGiven(options, "MaxDirectMemorySize", "-XX:MaxDirectMemorySize=" + memory);
+    addUnlessGiven(options, "MaxDirectMemorySize", "-XX:MaxDirectMemorySize=" + direct);
     options.add("-Dsignalbox.memory=" + memory);
     options.add(size("-Xmx", largest));
     options.add(size("-XX:SoftMaxHeapSize=", soft));

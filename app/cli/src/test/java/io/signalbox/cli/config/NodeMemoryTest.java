@@ -47,6 +47,7 @@ class NodeMemoryTest {
     assertThat(memory.forCombined(Optional.of(setGib * GIB).filter(it -> it > 0)))
         .contains(
             "-Dsignalbox.memory=" + (storeMib << 20),
+            "-XX:MaxDirectMemorySize=" + ((storeMib + heapMib - storeHeapMib) << 20),
             "-Dsignalbox.store-heap=" + (storeHeapMib << 20),
             "-Xmx" + heapMib + "m");
   }
