@@ -19,6 +19,7 @@ import io.signalbox.runtime.Network;
 import io.signalbox.server.auth.Subnet;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -27,11 +28,28 @@ import java.util.function.Supplier;
 
 /** A process's two networks, guarded as its configuration says. Nothing else may use the host's. */
 public final class Networks {
+  private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
+
   private Networks() {}
 
-  /** For a command that talks to nodes, and is over before any certificate could change. */
+  /** For a command. Some run for years, so it follows a renewed certificate until the host ends. */
   public static Network betweenNodes(NettyRuntime host, Configuration configuration) {
-    return betweenNodes(host, configuration, new CertificateWatcher());
+    CertificateWatcher certificates = new CertificateWatcher();
+    Network network = betweenNodes(host, configuration, certificates);
+    if (configuration.get(SecuritySettings.CLUSTER_TLS_DIR).isPresent()) {
+      Loop loop = host.newLoop("certificates");
+      loop.execute(() -> keepReloading(certificates, loop));
+    }
+    return network;
+  }
+
+  private static void keepReloading(CertificateWatcher certificates, Loop loop) {
+    loop.schedule(
+        RELOAD_INTERVAL,
+        () -> {
+          certificates.reloadChanged();
+          keepReloading(certificates, loop);
+        });
   }
 
   /** For store nodes, and for servers among themselves. */

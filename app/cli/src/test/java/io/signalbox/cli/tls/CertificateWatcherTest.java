@@ -2,9 +2,16 @@ package io.signalbox.cli.tls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.tls.CertificateWatcher.Use;
+import io.signalbox.netty.NettyRuntime;
 import io.signalbox.netty.TlsFiles;
+import io.signalbox.runtime.Address;
+import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
@@ -15,6 +22,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.KeyUsage;
@@ -22,6 +32,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +72,41 @@ class CertificateWatcherTest {
     watcher.reloadChanged();
 
     assertThat(taken).hasSize(reloads);
+  }
+
+  /** The authority changes too, so the node takes only a command that has the new files. */
+  @Test
+  void aCommandThatRunsOnTakesUpARenewal() throws Exception {
+    var configuration = new Configuration(Map.of("cluster.tls-dir", directory.toString()));
+    try (NettyRuntime host = new NettyRuntime()) {
+      Loop loop = host.newLoop("test");
+      writeSelfSigned("secp256r1");
+      Network command = Networks.betweenNodes(host, configuration);
+      writeSelfSigned("secp256r1");
+      CountDownLatch heard = new CountDownLatch(1);
+      Link.Receiver receiver =
+          new Link.Receiver() {
+            @Override
+            public void onFrame(ByteBuffer frame) {
+              heard.countDown();
+            }
+
+            @Override
+            public void onClosed() {}
+          };
+      Address node =
+          Networks.betweenNodes(host, configuration)
+              .listen(
+                  new Address("127.0.0.1", 0),
+                  10,
+                  List.of(new Network.Acceptor(loop, _ -> receiver)))
+              .address();
+
+      for (int attempt = 0; !heard.await(1, TimeUnit.SECONDS); attempt++) {
+        assertThat(attempt).as("attempts to connect").isLessThan(60);
+        loop.execute(() -> command.connect(loop, node, 10, receiver).send(ByteBuffer.allocate(1)));
+      }
+    }
   }
 
   private void writeSelfSigned(String curve) throws Exception {
