@@ -34,7 +34,7 @@ final class FdbRead {
     List<CompletableFuture<Page>> pages = queries.stream().map(this::ask).toList();
     context.when(
         CompletableFuture.allOf(
-            context.header().at(version, transaction),
+            context.header().at(version),
             CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new))),
         _ -> {
           transaction.close();

@@ -37,7 +37,7 @@ public final class FoundationDb implements AutoCloseable {
     this.databases = databases;
     this.prefix = prefix;
     this.mapping = mapping;
-    this.header = new HeaderCheck(prefix, mapping);
+    this.header = new HeaderCheck(this::nextDatabase, prefix, mapping);
     this.status = status;
   }
 

@@ -63,8 +63,7 @@ final class FreshVersions {
     CompletableFuture<Long> fresh =
         transaction.getReadVersion().thenApply(context.mapping()::through);
     return checksHeader
-        ? fresh.thenCompose(
-            version -> context.header().at(version, transaction).thenApply(_ -> version))
+        ? fresh.thenCompose(version -> context.header().at(version).thenApply(_ -> version))
         : fresh;
   }
 }

@@ -8,6 +8,7 @@ import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -35,6 +36,11 @@ final class DearReads {
       @Override
       public boolean hasDearReads() {
         return isKnown;
+      }
+
+      @Override
+      public void freshVersion(Consumer<OptionalLong> done) {
+        loop.schedule(trip, () -> super.freshVersion(done));
       }
 
       @Override

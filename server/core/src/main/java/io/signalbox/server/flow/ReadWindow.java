@@ -40,6 +40,9 @@ public final class ReadWindow {
   /** What a trip takes when nothing waits in the store. */
   private long baseNanos = MAX_BASE_NANOS;
 
+  /** About the least that a fresh version takes. It goes as far, but waits behind no query. */
+  private long versionNanos = MAX_BASE_NANOS;
+
   private long resizedNanos;
   private long roundNanos;
   private int roundAnswers;
@@ -72,6 +75,12 @@ public final class ReadWindow {
     }
   }
 
+  public void noteVersion(long tookNanos) {
+    long risenNanos = versionNanos + (tookNanos - versionNanos) / SMOOTHING;
+    versionNanos = Math.min(Math.min(tookNanos, risenNanos), MAX_BASE_NANOS);
+    baseNanos = Math.min(baseNanos, versionNanos);
+  }
+
   /** Only a trip that began since the last resizing shows its effect. */
   public void noteAnswer(long sentNanos, long nowNanos) {
     long tookNanos = nowNanos - sentNanos;
@@ -99,8 +108,8 @@ public final class ReadWindow {
   private void resize(long meanNanos) {
     double ratio = (double) toleratedNanos() / Math.max(1, meanNanos - baseNanos);
     if (ratio < 1 && size == LEAST_QUERIES) {
-      // Less room has not helped, so the store may have become slower by nature.
-      baseNanos += (Math.min(meanNanos, MAX_BASE_NANOS) - baseNanos) / SMOOTHING;
+      // Less room has not helped, so the store may have moved further away.
+      baseNanos += (Math.min(meanNanos, versionNanos) - baseNanos) / SMOOTHING;
     }
     if (ratio < 1 || wasHeldBack) {
       int next = (int) (size * Math.min(2, (1 + ratio) / 2)) + (wasHeldBack ? INCREASE_QUERIES : 0);

@@ -40,7 +40,7 @@ public final class Scheduler {
   private static final long LEAST_HEAP_BYTES = 32 << 20;
 
   /** Over dear reads, rooms begin at this part of their size, and may shrink to that. */
-  private static final int DEAR_DIVISOR = 16;
+  private static final int DEAR_DIVISOR = 32;
 
   /** There a lane has a piece under way for so many queries of a {@link ReadWindow}. */
   private static final int QUERIES_A_PIECE = 4;

@@ -29,6 +29,9 @@
  * or a {@link Lane}: a kind of work, which may take only its share of its class. Heartbeats and
  * ticks wait nowhere.
  *
+ * <p>Over a store with dear reads, the rooms begin small, and the queries of all this work also
+ * keep within a {@link ReadWindow}. Lanes have pieces in proportion to that.
+ *
  * <p><b>Limits.</b> Before a batch asks for room, its {@link Throttle} cuts it down to what the
  * operator's limits allow, if any may apply. The loop's {@link Tariff} says what each call costs at
  * which {@link Tap}, and a tap draws its tokens from the server's {@link Bucket} for that rate.

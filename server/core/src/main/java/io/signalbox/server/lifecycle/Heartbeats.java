@@ -43,6 +43,8 @@ final class Heartbeats {
   /** Shorter than a lease's heartbeats are apart. */
   private static final long PERIOD_NANOS = Deadlines.renewAfter(0) / 2;
 
+  private static final long MAX_SHARED_WAIT_NANOS = Duration.ofMillis(100).toNanos();
+
   private final StoreContext context;
   private final ExpiryIndex expiry;
   private final PauseDetector pauseDetector;
@@ -52,6 +54,7 @@ final class Heartbeats {
   private List<LeaseRenewal> due = new ArrayList<>();
   private boolean isHurrying;
   private boolean isGathering;
+  private int batchesUnderWay;
   private long sentNanos;
   private long period;
   private long periodNanos;
@@ -112,16 +115,34 @@ final class Heartbeats {
     if (waitNanos <= 0) {
       hurry();
     } else {
-      isGathering = true;
-      context.loop().schedule(Duration.ofNanos(waitNanos), this::endGathering);
+      gather(waitNanos);
     }
   }
 
   /** Sends what has gathered at the end of this turn. */
   void hurry() {
-    if (!isHurrying && !due.isEmpty()) {
+    if (isHurrying || due.isEmpty()) {
+      return;
+    } else if (context.store().hasDearReads() && batchesUnderWay > 0) {
+      // Each batch costs a poll of the tail. These go when that one has ended, or soon anyway.
+      gather(MAX_SHARED_WAIT_NANOS);
+    } else {
       isHurrying = true;
       context.loop().execute(this::sendDue);
+    }
+  }
+
+  private void gather(long nanos) {
+    if (!isGathering) {
+      isGathering = true;
+      context.loop().schedule(Duration.ofNanos(nanos), this::endGathering);
+    }
+  }
+
+  private void endBatch() {
+    batchesUnderWay--;
+    if (context.store().hasDearReads()) {
+      hurry();
     }
   }
 
@@ -159,6 +180,7 @@ final class Heartbeats {
 
   private void send(List<LeaseRenewal> leases, long nowNanos) {
     sentNanos = nowNanos;
+    batchesUnderWay++;
     TransactionBuilder builder = new TransactionBuilder();
     enterPeriod(leases, builder);
     Batch batch = new Batch(leases, new long[leases.size()], period, hedging.isWary());
@@ -210,6 +232,7 @@ final class Heartbeats {
   }
 
   private void onOutcome(Batch batch, Outcome outcome) {
+    endBatch();
     if (outcome instanceof Outcome.Committed committed) {
       context.tail().whenReached(committed.version(), () -> count(batch, committed));
       return;

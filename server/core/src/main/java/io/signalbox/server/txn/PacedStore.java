@@ -90,7 +90,7 @@ final class PacedStore extends ForwardingStore {
     while (queriesUnderWay + queriesUnsent < (long) WINDOWS_AHEAD * window.size()
         && fresh.poll() instanceof Read read) {
       queriesUnsent += read.queries.size();
-      store.freshVersion(version -> onFresh(read, version));
+      store.freshVersion(version -> onFresh(read, nowNanos, version));
     }
     boolean hasWaiting = !dated.isEmpty() || !fresh.isEmpty();
     window.setWaiting(hasWaiting);
@@ -105,8 +105,9 @@ final class PacedStore extends ForwardingStore {
     advance();
   }
 
-  private void onFresh(Read read, OptionalLong version) {
+  private void onFresh(Read read, long askedNanos, OptionalLong version) {
     if (version.isPresent()) {
+      window.noteVersion(loop.nowNanos() - askedNanos);
       onVersion.accept(version.getAsLong());
       read.beginAt(version.getAsLong());
     } else {

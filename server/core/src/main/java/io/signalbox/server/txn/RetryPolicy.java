@@ -6,6 +6,7 @@ import io.signalbox.server.schema.nodes.Holds;
 import io.signalbox.server.schema.nodes.Holds.Side;
 import io.signalbox.server.schema.nodes.Quotas;
 import io.signalbox.server.tree.AclRaces;
+import io.signalbox.server.tree.DeleteEphemeral;
 import io.signalbox.server.tree.StoreRoom;
 import io.signalbox.server.tree.TreeTransaction;
 import java.util.ArrayList;
@@ -131,8 +132,7 @@ final class RetryPolicy {
     due = hasTime ? Math.min(due, races.due()) : Holds.AT_ONCE;
     Optional<String> held =
         txn.parents()
-            .filter(
-                path -> txn.view().get(runner.tables.holds().earliest(Side.REQUEST, path)) < due)
+            .filter(path -> DeleteEphemeral.earliestHold(path, txn.view()) < due)
             .findFirst();
     if (held.isPresent() && !hasGivenWay) {
       hasGivenWay = true;

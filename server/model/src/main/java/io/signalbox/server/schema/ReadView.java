@@ -107,6 +107,11 @@ public final class ReadView implements TreeSnapshot {
     return store.needsSignals();
   }
 
+  /** As {@link Store#hasDearReads}. */
+  public boolean hasDearReads() {
+    return store.hasDearReads();
+  }
+
   /** Until a fresh read view has been loaded this is zero, and counts as a miss. */
   @Override
   public long version() {
@@ -264,6 +269,10 @@ public final class ReadView implements TreeSnapshot {
 
   public Node node(Site site) {
     return touch(site).meaning(tables);
+  }
+
+  public boolean has(RangeRead<?> rangeRead) {
+    return readings.find(rangeRead) instanceof CachedRange reading && reading.complete;
   }
 
   public boolean hasNode(String path) {

@@ -83,6 +83,11 @@ public final class Holds {
     return new RangeRead<>(Range.startingWith(prefix(side, path)), MAX_READ, Holds::earliest);
   }
 
+  /** Whether a side has a hold on any path. */
+  public RangeRead<Boolean> any(Side side) {
+    return new RangeRead<>(Range.startingWith(Keyspace.holds(side.item)), 1, it -> !it.isEmpty());
+  }
+
   private static long earliest(List<Row> rows) {
     long due = NEVER;
     for (Row row : rows) {
