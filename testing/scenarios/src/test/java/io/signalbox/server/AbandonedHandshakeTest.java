@@ -387,6 +387,23 @@ class AbandonedHandshakeTest {
     assertThat(behind.isConnected()).isFalse();
   }
 
+  /** Each call of Node.js puts its ping off, and nothing else wakes its connection. */
+  @Test
+  void aSuspectThatNeverPingsWaitsForHalfItsTimeoutAtMost() {
+    Client node = owner.sameSession(owner.lastZxid);
+    node.likeGo = true;
+    owner.connect(1);
+    node.connect(2);
+    int held = node.send(set("/route", "new"));
+    for (int call = 0; call < 2; call++) {
+      rig.runFor(TIMEOUT.dividedBy(4).minusMillis(100));
+      node.send(exists("/", false));
+    }
+    rig.runFor(ofMillis(400));
+
+    assertThat(node.hasReply(held)).isTrue();
+  }
+
   /** It has no name for the error of a refusal, and pings however busy it is. */
   @Test
   void aBusyGoClientThatMissedAnAnswerGetsItsWriteThrough() {

@@ -26,12 +26,14 @@ final class WriteGate implements Check {
   /** Its zxid is from this connection, so the client's next handshake is not suspect. */
   private static final Refusal REFUSAL = new Refusal(ErrorCode.CONNECTION_LOSS, true);
 
+  private final Connection connection;
   private final Loop loop;
   private final Liveness liveness;
   private final boolean mayPingThoughBusy;
   private OptionalLong heldSinceNanos = OptionalLong.empty();
 
   WriteGate(Connection connection, Liveness liveness) {
+    this.connection = connection;
     this.loop = connection.serving.loop();
     this.liveness = liveness;
     this.mayPingThoughBusy = connection.traits().mayPingThoughBusy();
@@ -48,7 +50,12 @@ final class WriteGate implements Check {
     if (calls.getFirst().request() instanceof Request.Read) {
       return calls.size();
     }
-    heldSinceNanos = OptionalLong.of(heldSinceNanos.orElse(loop.nowNanos()));
+    if (heldSinceNanos.isEmpty()) {
+      heldSinceNanos = OptionalLong.of(loop.nowNanos());
+      if (mayYetPingThoughBusy()) {
+        loop.schedule(Duration.ofNanos(nanosLeftForTicker()), connection::flush);
+      }
+    }
     return 0;
   }
 
@@ -68,7 +75,10 @@ final class WriteGate implements Check {
 
   /** Whether the client may have a ticker, and the time for its first ping has not passed. */
   private boolean mayYetPingThoughBusy() {
-    return mayPingThoughBusy
-        && loop.nowNanos() - liveness.grantedNanos() < liveness.timeoutNanos() / 2;
+    return mayPingThoughBusy && nanosLeftForTicker() > 0;
+  }
+
+  private long nanosLeftForTicker() {
+    return liveness.grantedNanos() + liveness.timeoutNanos() / 2 - loop.nowNanos();
   }
 }
