@@ -48,10 +48,10 @@ public interface Link {
   boolean isWritable();
 
   /**
-   * Asks the kernel to keep only about {@link #MAX_UNSENT_BYTES} for a slow peer, and not megabytes
-   * that a later frame must wait behind. It costs a system call. Ask after a frame.
+   * Asks the kernel to keep only about so much for a slow peer, and not megabytes that a later
+   * frame must wait behind. It costs a system call. Ask after a frame.
    */
-  default void limitKernelBuffer() {}
+  default void limitKernelBuffer(int bytes) {}
 
   /** Stops or resumes reading from the peer. Frames that were already read may still arrive. */
   void setReading(boolean reading);

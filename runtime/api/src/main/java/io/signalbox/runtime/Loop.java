@@ -45,6 +45,20 @@ public interface Loop extends Executor {
     execute(task);
   }
 
+  /**
+   * As {@link #execute}, for the next slice of long work. The loop first reads its sockets and runs
+   * its timers, but does not rest. Only this loop may call it.
+   */
+  default void executeNextTurn(Runnable task) {
+    execute(task);
+  }
+
+  /**
+   * The running task has handled so many items, of work whose amount clients choose. Virtual time
+   * cannot see a long task, so a simulated loop counts these instead, and fails past a bound.
+   */
+  default void noteWork(int items) {}
+
   /** Runs the task no sooner than {@code delay} from now, unless it is cancelled first. */
   Timer schedule(Duration delay, Runnable task);
 

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** The frames that a link was given and has yet to write, each after its length. */
 final class FrameWriter {
@@ -13,22 +14,48 @@ final class FrameWriter {
 
   static final ByteBuffer NO_BODY = ByteBuffer.allocate(0);
 
-  /** A frame's head with the frame's length, or its body. */
+  /** A shorter frame is copied, since its pieces would take more of the heap than its bytes. */
+  private static final int MAX_PACKED_BYTES = 1024;
+
+  private static final int PACK_BYTES = 4096;
+
+  /** A frame's head with the frame's length, or its body, or some whole frames with theirs. */
   private record Piece(ByteBuffer bytes, boolean beginsFrame, int frameBytes) {}
 
   private final Queue<Piece> pieces = new ArrayDeque<>(2);
   private long bytes;
+
+  /** The last piece's bytes, if they are whole frames. More can follow from its limit on. */
+  private @Nullable ByteBuffer pack;
 
   /** Whether a batch has had a part of the first piece, and so any length before it. */
   private boolean isBegun;
 
   void add(ByteBuffer head, ByteBuffer body) {
     int frameBytes = head.remaining() + body.remaining();
+    bytes += Integer.BYTES + frameBytes;
+    if (frameBytes <= MAX_PACKED_BYTES) {
+      addToPack(head, body, frameBytes);
+      return;
+    }
+    pack = null;
     pieces.add(new Piece(head.duplicate(), true, frameBytes));
     if (body.hasRemaining()) {
       pieces.add(new Piece(body.duplicate(), false, frameBytes));
     }
-    bytes += Integer.BYTES + frameBytes;
+  }
+
+  private void addToPack(ByteBuffer head, ByteBuffer body, int frameBytes) {
+    int size = Integer.BYTES + frameBytes;
+    if (pack == null || !pack.hasRemaining() || pack.capacity() - pack.limit() < size) {
+      // A lone short frame between long ones takes no more than it needs.
+      pack = ByteBuffer.allocate(pack == null ? size : PACK_BYTES).limit(0);
+      pieces.add(new Piece(pack, false, 0));
+    }
+    int at = pack.limit();
+    pack.limit(at + size).putInt(at, frameBytes);
+    pack.put(at + Integer.BYTES, head, head.position(), head.remaining());
+    pack.put(at + size - body.remaining(), body, body.position(), body.remaining());
   }
 
   long bytes() {

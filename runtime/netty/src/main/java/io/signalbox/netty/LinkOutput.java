@@ -23,6 +23,12 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
   /** Enough to overlap their misses, and so few that the last is still in the cache in its turn. */
   static final int PREFETCHED_AT_ONCE = 32;
 
+  /**
+   * Netty keeps some 400 bytes for each write, however short. Behind so many that the peer has not
+   * taken, frames are packed until those have left.
+   */
+  private static final int MAX_UNTAKEN_WRITES = 16;
+
   final NettyLoop loop;
 
   /** Null until it has been adopted, which an outgoing link may have to wait for. */
@@ -56,6 +62,9 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
 
   private boolean writable = true;
 
+  /** How many Netty has been given and has yet to finish. */
+  private int writes;
+
   LinkOutput(NettyLoop loop) {
     this.loop = loop;
   }
@@ -88,7 +97,7 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
   /** Tells whether the frame has been given room, which the caller must then fill. */
   private boolean beginInRun(int headBytes, int bodyBytes, boolean isLent) {
     Invariant.check(loop.isCurrent(), "a link is used only by its loop");
-    if (hasEndedOutput || !isConnected || queued != null) {
+    if (hasEndedOutput || !isConnected || queued != null || writes >= MAX_UNTAKEN_WRITES) {
       return false;
     }
     int start = loop.sendBuffer().begin(this, runStart, runBytes, headBytes, bodyBytes, isLent);
@@ -145,8 +154,8 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
   }
 
   @Override
-  public void limitKernelBuffer() {
-    SocketOptions.limitUnsent(socket());
+  public void limitKernelBuffer(int bytes) {
+    SocketOptions.limitUnsent(socket(), bytes);
   }
 
   @Override
@@ -207,6 +216,10 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
   private void flush() {
     sendRun();
     if (queued == null || socket == null || !socket.isActive()) {
+      return;
+    }
+    if (writes >= MAX_UNTAKEN_WRITES && !hasEndedOutput) {
+      isHoldingBack = true;
       return;
     }
     FrameWriter frames = queued;
@@ -289,10 +302,15 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
 
   private void await(ChannelFuture write, int batchBytes) {
     loop.events().noteWritten(batchBytes);
+    writes++;
     write.addListener(
         written -> {
           if (written.isSuccess()) {
-            loop.runGuarded(() -> onSent(batchBytes));
+            loop.runGuarded(
+                () -> {
+                  writes--;
+                  onSent(batchBytes);
+                });
           } else {
             // Later batches must not follow a lost one.
             onWriteFailed(written.cause());

@@ -16,6 +16,11 @@ import java.util.function.LongSupplier;
 final class SocketLine {
   private static final Duration MAX_RUN = Duration.ofMillis(1);
 
+  /** Less than a task brings after it, and turns would grow longer and longer in a flood. */
+  private static final long NANOS_A_TASK = 100_000;
+
+  private static final int MAX_SHARES_BY_TIME = 8;
+
   private final int tasksOfATurn;
   private final LongSupplier nowNanos;
 
@@ -50,15 +55,18 @@ final class SocketLine {
   }
 
   /**
-   * The same, after a turn that took so long to read so many sockets that are not new. The share
-   * grows with those, or a backlog would keep clients out until their sessions had expired.
+   * The same, after a turn that took so long over all else, and read so many sockets that are not
+   * new. The share grows with both, or other work would keep clients out until their sessions had
+   * expired.
    */
-  void runSome(int socketsRead, long readNanos) {
+  void runSome(int socketsRead, long othersNanos) {
     if (isEmpty()) {
       return;
     }
-    long endNanos = nowNanos.getAsLong() + Math.max(MAX_RUN.toNanos(), readNanos);
-    int left = Math.max(tasksOfATurn, socketsRead);
+    long endNanos = nowNanos.getAsLong() + Math.max(MAX_RUN.toNanos(), othersNanos);
+    int byTime =
+        Math.clamp(othersNanos / NANOS_A_TASK, tasksOfATurn, MAX_SHARES_BY_TIME * tasksOfATurn);
+    int left = Math.max(byTime, socketsRead);
     do {
       Map.Entry<String, Queue<Runnable>> next = byHost.pollFirstEntry();
       Runnable task = next.getValue().remove();

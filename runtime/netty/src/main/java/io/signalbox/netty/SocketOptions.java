@@ -3,7 +3,6 @@ package io.signalbox.netty;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.SocketChannel;
-import io.signalbox.runtime.Link;
 
 /** What a link asks of the kernel. The other transports ignore the options that are Linux's. */
 final class SocketOptions {
@@ -22,9 +21,9 @@ final class SocketOptions {
   }
 
   /** Bytes in flight do not count, so a distant peer is served as fast as before. */
-  static void limitUnsent(SocketChannel socket) {
+  static void limitUnsent(SocketChannel socket, int bytes) {
     try {
-      socket.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) Link.MAX_UNSENT_BYTES);
+      socket.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) bytes);
     } catch (ChannelException _) {
       // The socket has closed, and its link will hear of that.
     }

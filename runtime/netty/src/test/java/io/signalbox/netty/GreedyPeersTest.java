@@ -7,6 +7,7 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Network;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -73,13 +74,39 @@ class GreedyPeersTest {
     socket.setReceiveBufferSize(64 * 1024);
     socket.connect(new InetSocketAddress(listener.address().host(), listener.address().port()));
     Link link = accepted.take().link;
-    onLoop(link::limitKernelBuffer);
+    onLoop(() -> link.limitKernelBuffer(Link.MAX_UNSENT_BYTES));
     for (int frame = 0; frame < 32; frame++) {
       onLoop(() -> link.send(ByteBuffer.allocate(64 * 1024)));
     }
 
     assertThat(CompletableFuture.supplyAsync(link::unsentBytes, loop).join())
         .isGreaterThan(1 << 20);
+  }
+
+  /** Each of Netty's writes takes ten times as much of the heap as such a frame is counted for. */
+  @Test
+  void aTrickleForAPeerThatDoesNotReadIsPackedAndArrivesInOrder() throws Exception {
+    Socket socket = connect();
+    NettyLink link = (NettyLink) accepted.take().link;
+    onLoop(() -> link.limitKernelBuffer(1));
+    int filled = 0;
+    for (; CompletableFuture.supplyAsync(link::unsentBytes, loop).join() == 0; filled++) {
+      onLoop(() -> link.send(ByteBuffer.allocate(16_000)));
+    }
+
+    for (int frame = 0; frame < 2000; frame++) {
+      ByteBuffer numbered = ByteBuffer.allocate(frame % 100 == 0 ? 2000 : 30).putInt(0, frame);
+      onLoop(() -> link.send(numbered));
+    }
+
+    Supplier<Integer> writes = () -> link.socket().unsafe().outboundBuffer().size();
+    assertThat(CompletableFuture.supplyAsync(writes, link.socket().eventLoop()).join())
+        .isLessThan(50);
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    input.skipNBytes(filled * 16_004L);
+    for (int frame = 0; frame < 2000; frame++) {
+      assertThat(ByteBuffer.wrap(input.readNBytes(input.readInt())).getInt()).isEqualTo(frame);
+    }
   }
 
   @Test

@@ -124,7 +124,7 @@ class HandOverTest {
               return new Link.Receiver() {
                 @Override
                 public void onFrame(ByteBuffer frame) {
-                  link.limitKernelBuffer();
+                  link.limitKernelBuffer(Link.MAX_UNSENT_BYTES);
                   accepted.complete(link);
                 }
 

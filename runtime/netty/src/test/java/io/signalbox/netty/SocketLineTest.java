@@ -42,6 +42,17 @@ class SocketLineTest {
     assertThat(served).hasSize(150);
   }
 
+  @Test
+  void andWithWhatTasksTakeOfItUpToABound() {
+    add("fleet", 1000, Duration.ZERO);
+
+    line.runSome(0, Duration.ofMillis(1).toNanos());
+    assertThat(served).hasSize(10);
+
+    line.runSome(0, Duration.ofSeconds(1).toNanos());
+    assertThat(served).hasSize(10 + 24);
+  }
+
   private void add(String host, int tasks, Duration each) {
     for (int number = 0; number < tasks; number++) {
       line.add(

@@ -18,6 +18,9 @@ import java.util.random.RandomGenerator;
  * running the simulation.
  */
 public final class Simulation {
+  /** A real loop takes about 50 ms over so many {@linkplain Loop#noteWork items}. */
+  private static final int MAX_ITEMS_OF_A_TASK = 250_000;
+
   private final PriorityQueue<Task> tasks = new PriorityQueue<>();
 
   /** Most tasks are due at once, and so come in their order without the cost of the heap. */
@@ -196,6 +199,7 @@ public final class Simulation {
     private long patienceNanos;
     private boolean isGathering;
     private int queued;
+    private long itemsOfTask;
     private boolean running;
 
     private SimulatedLoop(Process process) {
@@ -250,6 +254,7 @@ public final class Simulation {
       SimulatedLoop caller = runningLoop;
       runningLoop = this;
       running = true;
+      itemsOfTask = 0;
       try {
         task.run();
       } finally {
@@ -260,6 +265,14 @@ public final class Simulation {
         } else if (blockedNanos > 0) {
           caller.stall(Duration.ofNanos(blockedNanos));
         }
+      }
+    }
+
+    @Override
+    public void noteWork(int items) {
+      itemsOfTask += items;
+      if (itemsOfTask > MAX_ITEMS_OF_A_TASK) {
+        throw new AssertionError("one task has handled " + itemsOfTask + " items");
       }
     }
 

@@ -291,7 +291,7 @@ class BoundedWorkTest {
 
   /** A link packs what it is given only after the task. */
   @Test
-  void theMoreEventsEachHasTheFewerAreToldInOneTurn() {
+  void aHerdIsToldOnlySoManyEventsInOneTurn() {
     List<Client> herd = clients(100);
     herd.forEach(client -> client.must(Client.addWatch("/", true)));
     rig.network.setDelay(Duration.ZERO, Duration.ofNanos(1));
@@ -300,7 +300,7 @@ class BoundedWorkTest {
     rig.await(() -> herd.stream().anyMatch(client -> !client.events().isEmpty()));
     rig.server(0).pause();
     rig.runFor(ofMillis(10));
-    assertThat(herd).filteredOn(client -> !client.events().isEmpty()).hasSizeLessThan(30);
+    assertThat(herd.stream().mapToInt(client -> client.events().size()).sum()).isLessThan(30_000);
 
     rig.server(0).resume();
     rig.runFor(ofMillis(1000));

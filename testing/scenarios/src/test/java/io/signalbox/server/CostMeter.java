@@ -177,7 +177,7 @@ final class CostMeter {
     }
 
     private void count(String call, Object[] arguments, Loop caller) {
-      if (target instanceof Loop) {
+      if (target instanceof Loop && !call.equals("noteWork")) {
         add(
             call.equals("schedule") ? Cost.TIMERS : caller == home ? Cost.TASKS : Cost.HANDOVERS,
             1);

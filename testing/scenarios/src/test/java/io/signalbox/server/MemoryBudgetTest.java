@@ -83,15 +83,19 @@ class MemoryBudgetTest {
     assertThat(deaf.isConnected()).isFalse();
   }
 
-  /** At some 150 bytes each, they take over twice the room for buffers. */
+  /** They are kept once for all, and even so take over twice the room for buffers. */
   @Test
   void soAreEventsThatWaitForTheLeasesOfQuietListeners() {
+    String path = "/" + "p".repeat(8000);
+    honest.must(create(path, PERSISTENT));
     List<Client> quiet = IntStream.range(0, 100).mapToObj(_ -> rig.connect(0)).toList();
     quiet.forEach(client -> client.must(Client.addWatch("/", true)));
     quiet.forEach(client -> client.pinging = false);
     rig.runFor(ofSeconds(6));
 
-    honest.must(Client.multi(times(5000, i -> create("/" + i, PERSISTENT))));
+    for (int round = 0; round < 85; round++) {
+      honest.must(times(100, _ -> set(path, "v")));
+    }
     rig.runFor(ofSeconds(1));
 
     assertThat(quiet).filteredOn(Client::isConnected).hasSizeLessThan(50);

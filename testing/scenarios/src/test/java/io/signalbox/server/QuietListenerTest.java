@@ -78,6 +78,34 @@ class QuietListenerTest {
     assertThat(listener.events()).hasSize(500);
   }
 
+  /** What it sends does not arrive, and it would stay until 2T/3 after the last event. */
+  @Test
+  void anOwnerWhoseFramesAreStuckIsSentOnInTimeButNoSoonerThanItWouldLeave() {
+    listener.must(create("/lock", EPHEMERAL), addWatch("/route", false));
+
+    setFor(TIMEOUT.multipliedBy(2).dividedBy(3));
+    assertThat(listener.isConnected()).isTrue();
+    setFor(ofMillis(1500));
+    assertThat(listener.isConnected()).isFalse();
+
+    setFor(ofSeconds(3));
+    assertThat(listener.connect(1)).isTrue();
+    writer.must(exists("/lock", false));
+  }
+
+  /** As Rust's clients, whose pings may be a little late too. */
+  @Test
+  void anOwnerThatPingsSeldomIsNotSentOn() {
+    listener.must(create("/lock", EPHEMERAL), addWatch("/route", false));
+
+    for (int round = 0; round < 5; round++) {
+      setFor(ofMillis(8600));
+      listener.ping();
+    }
+
+    listener.must(exists("/lock", false));
+  }
+
   @Test
   void anOwnersEventWaitsForItsPing() {
     listener.must(create("/lock", EPHEMERAL), exists("/route", true));

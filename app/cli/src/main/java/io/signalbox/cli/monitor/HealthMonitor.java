@@ -59,6 +59,9 @@ public final class HealthMonitor {
                 meters.find("signalbox.connections.overrun"),
                 "Connections closed, their requests or unread replies too many for the heap: {}"),
             new LoggedCounter(
+                meters.find("signalbox.requests.refused"),
+                "Requests refused, since more come than the cluster can serve: {}"),
+            new LoggedCounter(
                 meters.find("signalbox.watches.refused"),
                 "Requests for watches refused, for want of room in this server or the store: {}"),
             new LoggedCounter(

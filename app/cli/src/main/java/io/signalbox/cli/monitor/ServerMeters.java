@@ -33,6 +33,7 @@ public final class ServerMeters {
       nodes.reaped: Empty containers and expired TTL nodes that this server has deleted.
       quotas.exceeded: Writes refused by a hard quota, and recounts that found a subtree over its quota.
       reads.large: Reads so large that they were served on a thread apart from the others.
+      requests.refused: Requests refused in an overload, because those that wait had filled their memory.
       reads.refused: Reads refused because their answers were too large for the server's memory.
       replies.forgotten: Writes whose replies were lost for good, so that their connections were closed.
       requests.crashed: Requests that met an exception inside the server, and whose connections were closed. The log has the cause.

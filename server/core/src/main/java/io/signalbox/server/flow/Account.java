@@ -2,6 +2,8 @@ package io.signalbox.server.flow;
 
 import io.signalbox.protocol.Call;
 import io.signalbox.runtime.Link;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,9 @@ public abstract class Account {
    * a row.
    */
   private static final int MIN_PIPELINE_CALLS = 4;
+
+  /** A batch that is cut short keeps so many calls, and thus its room. */
+  public static final int FEW_CALLS = MIN_PIPELINE_CALLS;
 
   /** What a batch is charged besides its calls. Short ones may each bring a node of this size. */
   private static final int SHORT_WRITE_BYTES = 16 << 10;
@@ -70,6 +75,9 @@ public abstract class Account {
   /** Must close the connection, and free at once all that it holds. */
   protected abstract void evict();
 
+  /** When a batch that waits must begin, if its client is to hear something before it gives up. */
+  public abstract long deadlineNanos();
+
   /** The frame that {@linkplain #mayDecode was put off} may be decoded inside this call. */
   protected abstract void resume();
 
@@ -100,6 +108,11 @@ public abstract class Account {
         && (frameBytes < MIN_HUGE_FRAME_BYTES || holding().takeTurnToDecode(frameBytes));
   }
 
+  /** Whether a connection whose waiting calls take so much has no room for another. */
+  public final boolean isCrowdedOut(long waitingBytes) {
+    return accounts.crowdsOut(waitingBytes);
+  }
+
   /** What a batch of several writes may weigh now. */
   public final int maxBatchBytes() {
     return scheduler.writePipelines.maxBatchBytes();
@@ -125,20 +138,25 @@ public abstract class Account {
     return true;
   }
 
-  /** Starts the batch in its turn, unless the connection has closed by then. */
-  public final void awaitWrite(int calls, int nodes, int weightBytes, Runnable start) {
+  /**
+   * Starts the batch in its turn, unless the connection has closed by then.
+   *
+   * @param start is told how many of the calls may go
+   */
+  public final void awaitWrite(int calls, int nodes, int weightBytes, IntConsumer start) {
     if (isBulk(calls, weightBytes)) {
       Lane larger = weightBytes <= MAX_LARGE_BYTES ? Lane.LARGE_WRITES : Lane.HUGE_WRITES;
       Lane lane = weightBytes <= MAX_MEDIUM_BYTES ? Lane.MEDIUM_WRITES : larger;
-      holding().awaitBulkWrite(lane, weightBytes, start);
+      holding().awaitBulkWrite(lane, weightBytes, () -> start.accept(calls));
     } else {
-      int bytes = chargeFor(weightBytes);
+      int fewBytes = (int) ((long) weightBytes * Math.min(calls, FEW_CALLS) / calls);
       await(
           writeRoom(isWritePipelined),
-          bytes,
-          () -> {
-            noteWriting(nodes, weightBytes);
-            start.run();
+          chargeFor(weightBytes),
+          chargeFor(fewBytes),
+          isCut -> {
+            noteWriting(nodes, isCut ? fewBytes : weightBytes);
+            start.accept(isCut ? FEW_CALLS : calls);
           });
     }
   }
@@ -167,8 +185,12 @@ public abstract class Account {
     return tryEnter(readRoom(calls), readBytes(calls));
   }
 
-  public final void awaitRead(int calls, Runnable start) {
-    await(readRoom(calls), readBytes(calls), start);
+  public final void awaitRead(int calls, IntConsumer start) {
+    await(
+        readRoom(calls),
+        readBytes(calls),
+        readBytes(Math.min(calls, FEW_CALLS)),
+        isCut -> start.accept(isCut ? FEW_CALLS : calls));
   }
 
   public final void finishRead(int calls, long beganNanos, long nowNanos) {
@@ -207,6 +229,11 @@ public abstract class Account {
   /** Gives the task to run if the connection closes, in place of the last one. */
   public final void whenClosed(@Nullable Runnable giveUp) {
     holding().giveUp = giveUp;
+  }
+
+  /** Closes the connection, because memory that it shares with others has run out. */
+  public final void overrun() {
+    accounts.evict(holding());
   }
 
   public final boolean isAccountClosed() {
@@ -267,9 +294,22 @@ public abstract class Account {
     return true;
   }
 
-  private void await(AdaptiveWindow room, long bytes, Runnable start) {
-    Turn turn = new Turn(room, null, bytes, it -> (isClosed ? (Runnable) it::end : start).run());
-    room.await(turn, holding().takeTurn(room, bytes));
+  private interface Start {
+    void run(boolean isCut);
+  }
+
+  private void await(AdaptiveWindow room, long bytes, long fewBytes, Start start) {
+    Consumer<Turn> begin =
+        it -> {
+          if (isClosed) {
+            it.end();
+          } else {
+            holding().refund(room, bytes - it.bytes());
+            start.run(it.bytes() < bytes);
+          }
+        };
+    Turn turn = new Turn(room, null, bytes, begin);
+    room.await(turn, holding().takeTurn(room, bytes), deadlineNanos(), fewBytes);
     holding().ordinary = turn;
   }
 

@@ -17,9 +17,11 @@ import java.util.Set;
  * and replies that have not been sent.
  *
  * <p>Requests and events come unasked, so past the limit the worst holder loses its connection. Its
- * session has a whole timeout to come back in. Merely to stop reading would leave no way to tell
- * whether it is alive. A large reply can wait instead: it is <i>granted</i> room in a second pool,
- * and only a client that does not read its reply, while others wait for room, is hung up on.
+ * session has a whole timeout to come back in. But where a crowd fills the pool with calls, each
+ * reconnect would cost more than it frees, so their newest calls are refused just before that.
+ * Merely to stop reading would leave no way to tell who is alive. A large reply can wait instead:
+ * it is <i>granted</i> room in a second pool, and only a client that does not read its reply, while
+ * others wait for room, is hung up on.
  */
 public final class Accounts {
   /** However small the heap, a few deep pipelines that are being served must fit. */
@@ -32,6 +34,9 @@ public final class Accounts {
   private static final long MIN_DECODED_BYTES = 32 << 10;
 
   private static final long MAX_DECODED_BYTES = 2 << 20;
+
+  /** It is worth a reconnect to free this part of the pool. */
+  private static final int GREEDY_DIVISOR = 16;
 
   private static final Duration TICK = Duration.ofMillis(250);
 
@@ -49,6 +54,7 @@ public final class Accounts {
   private final long limitBytes;
 
   private final Counter evicted;
+  private final Counter refused;
 
   /** Only those that hold enough to count. */
   private final Set<Holding> holders = new LinkedHashSet<>();
@@ -58,6 +64,7 @@ public final class Accounts {
   private long heldBytes;
   private long unfinishedBytes;
   private long grantedBytes;
+  private long sharedBytes;
   private boolean isEvicting;
   private boolean isTicking;
   private boolean isGrantScheduled;
@@ -69,7 +76,24 @@ public final class Accounts {
 
     this.wholeServer = wholeServer;
     this.limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes);
+    this.refused = meters.counter("signalbox.requests.refused");
     this.evicted = meters.counter("signalbox.connections.overrun");
+  }
+
+  public long limitBytes() {
+    return limitBytes;
+  }
+
+  /** The most that is kept for many connections at once. Its keeper must see to that. */
+  public long maxSharedBytes() {
+    return limitBytes * 3 / 4;
+  }
+
+  /** So much is now kept for many connections at once, and none of them is charged for it. */
+  public void holdShared(long bytes) {
+    heldBytes -= sharedBytes;
+    sharedBytes = Math.min(bytes, maxSharedBytes());
+    heldBytes += sharedBytes;
   }
 
   long nowNanos() {
@@ -82,6 +106,18 @@ public final class Accounts {
   long maxDecodedBytes() {
     long poolBytes = Math.min(FLOOD_BYTES, (limitBytes - heldBytes) / 3);
     return Math.clamp(poolBytes / (holders.size() + 1), MIN_DECODED_BYTES, MAX_DECODED_BYTES);
+  }
+
+  /** The pool is nearly full, and these are a usual part of it. */
+  boolean crowdsOut(long waitingBytes) {
+    return heldBytes > limitBytes - limitBytes / 8
+        && waitingBytes >= (heldBytes - sharedBytes) / (2L * holders.size() + 1)
+        && waitingBytes < limitBytes / GREEDY_DIVISOR;
+  }
+
+  public void noteRefused() {
+    scheduler.noteHeldBack();
+    refused.increment();
   }
 
   void noteChange(Holding holding, long addedHeldBytes, long addedGrantedBytes) {
@@ -125,7 +161,7 @@ public final class Accounts {
     isEvicting = false;
   }
 
-  private void evict(Holding holding) {
+  void evict(Holding holding) {
     scheduler.noteHeldBack();
     evicted.increment();
     holding.evict();

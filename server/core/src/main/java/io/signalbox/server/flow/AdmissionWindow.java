@@ -10,10 +10,17 @@ import java.util.Queue;
  * <p>They wait by start-time fair queueing. A clock counts the bytes that each waiting client has
  * been served. A turn is due when the clock has passed all that its client had before, which for a
  * modest client is at once.
+ *
+ * <p>A round of many long batches can take longer than a client waits. So a session's turn also has
+ * a deadline. While any has passed, those go first every other time, and all batches are cut short.
  */
 sealed class AdmissionWindow permits AdaptiveWindow {
   private final Loop loop;
   private final Queue<Turn> waiting = new PriorityQueue<>(Turn.ORDER);
+
+  /** The sessions' turns once more. Either queue keeps one that has begun until it comes up. */
+  private final Queue<Turn> byDeadline = new PriorityQueue<>(Turn.BY_DEADLINE);
+
   private final Runnable startWaiting = this::startWaiting;
 
   long capacityBytes;
@@ -22,6 +29,7 @@ sealed class AdmissionWindow permits AdaptiveWindow {
   private long clock;
   private long arrivals;
   private boolean isStartScheduled;
+  private boolean wasOverdueLast;
 
   AdmissionWindow(Loop loop, long capacityBytes) {
     this.loop = loop;
@@ -75,6 +83,13 @@ sealed class AdmissionWindow permits AdaptiveWindow {
     scheduleStart();
   }
 
+  final void await(Turn turn, long due, long deadlineNanos, long leastBytes) {
+    turn.deadlineNanos = deadlineNanos;
+    turn.leastBytes = leastBytes;
+    byDeadline.add(turn);
+    await(turn, due);
+  }
+
   private void scheduleStart() {
     if (isOpen() && hasWaiting()) {
       isStartScheduled = true;
@@ -82,14 +97,34 @@ sealed class AdmissionWindow permits AdaptiveWindow {
     }
   }
 
+  private boolean hasOverdue() {
+    while (byDeadline.peek() instanceof Turn turn && !turn.isWanted()) {
+      byDeadline.remove();
+    }
+    return byDeadline.peek() instanceof Turn turn && turn.deadlineNanos - loop.nowNanos() <= 0;
+  }
+
   private void startWaiting() {
-    while (hasRoom() && waiting.poll() instanceof Turn turn) {
-      if (turn.isWanted()) {
-        enter(turn.bytes());
+    while (hasRoom() && waiting.peek() instanceof Turn fairest) {
+      if (!fairest.isWanted()) {
+        waiting.remove();
+        continue;
+      }
+      boolean isHurried = hasOverdue() && waiting.size() > 1;
+      wasOverdueLast = isHurried && !wasOverdueLast;
+      Turn turn = (wasOverdueLast ? byDeadline : waiting).remove();
+      if (isHurried) {
+        turn.cutShort();
+      }
+      enter(turn.bytes());
+      if (!wasOverdueLast) {
         // It runs slow rather than fast, or those who flood would never be found ahead of it.
         clock = Math.max(turn.order, clock + turn.bytes() / (2L * (waiting.size() + underWay)));
-        turn.begin();
       }
+      turn.begin();
+    }
+    if (waiting.isEmpty()) {
+      byDeadline.clear();
     }
     isStartScheduled = false;
   }

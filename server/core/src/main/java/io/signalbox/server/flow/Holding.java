@@ -85,6 +85,11 @@ final class Holding {
     return now;
   }
 
+  /** Its last turn has been cut short by so much. */
+  void refund(AdaptiveWindow room, long bytes) {
+    due[room.number] -= bytes;
+  }
+
   boolean tryReserve(long bytes) {
     boolean hasRoom = accounts.hasRoomForReply(bytes);
     if (hasRoom) {

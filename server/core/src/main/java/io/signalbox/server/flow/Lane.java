@@ -14,6 +14,12 @@ public enum Lane {
   /** A reconnected client gets no event until this is done, and waits for 2T/3 at most. */
   RESUBSCRIPTION(2, 2000, 512, 2048),
 
+  /**
+   * All the reading and writing by which a reconnected session takes over its watches, or replays a
+   * page of its log. A piece is {@link #ROWS_A_PIECE} of those. It takes far longer than a
+   * handshake, which waits behind all that is under way, so that is kept to some 50 ms of work.
+   */
+  RESTORING(1, 3000, 512, 4096),
   /** The end of a lock's holder. A lost rack has thousands, and they have about a second to go. */
   FEW_NODES(8, 4000, 512, 4096),
 
@@ -51,6 +57,8 @@ public enum Lane {
   /** A multi that needs all the memory that the server has for a read. */
   HEAVIEST_WRITES(1, 1);
 
+  public static final int ROWS_A_PIECE = 16;
+
   private final int eighths;
   private final int perSecond;
   private final int leastPieces;
@@ -71,6 +79,11 @@ public enum Lane {
   /** How many pieces of work one client may have under way. */
   public int room(CommitTime commitTime) {
     return commitTime.roomFor(perSecond, leastPieces, mostPieces);
+  }
+
+  /** The bytes that take up the room of so many pieces. */
+  public long bytesOf(int pieces, CommitTime commitTime, long budgetBytes) {
+    return shareBytes(budgetBytes) * pieces / room(commitTime);
   }
 
   boolean hasDeadline() {

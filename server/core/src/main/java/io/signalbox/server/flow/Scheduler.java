@@ -47,6 +47,11 @@ public final class Scheduler {
 
   private static final int LEAST_PIECES = 16;
 
+  /** Beside so many, {@link Lane#RESTORING} keeps only this part of its share. */
+  private static final int MANY_RESUMPTIONS = 8;
+
+  private static final int YIELDING_DIVISOR = 16;
+
   private record Client(Lane lane, String name) {}
 
   private final Loop loop;
@@ -68,6 +73,9 @@ public final class Scheduler {
   private long usualNanos = AdaptiveWindow.MIN_CAREFUL_NANOS / 2;
 
   private int shortWrites;
+
+  /** How many resumptions have their turn. */
+  private int resumptions;
 
   /** Of those that have work here, which the connections and the expirer bound. */
   private final Map<Client, Share> shares = new HashMap<>();
@@ -259,12 +267,14 @@ public final class Scheduler {
 
     void giveBack(int turns, long bytes) {
       takenTurns -= turns;
+      resumptions -= client.lane == Lane.RESUMPTION ? turns : 0;
       takenBytes -= bytes;
       admit();
     }
 
     private void take(Turn turn) {
       takenTurns++;
+      resumptions += client.lane == Lane.RESUMPTION ? 1 : 0;
       takenBytes += turn.bytes();
       turn.noteInShare();
     }
@@ -280,11 +290,21 @@ public final class Scheduler {
       return false;
     }
 
+    /**
+     * A session that has been welcomed is alive, so its watches can wait for those that have not.
+     */
+    private boolean yieldsToHandshakes() {
+      return client.lane == Lane.RESTORING
+          && resumptions >= MANY_RESUMPTIONS
+          && takenBytes >= shareBytes / YIELDING_DIVISOR;
+    }
+
     /** A turn waits for half of the share at most, or it would wait for all that is under way. */
     private void admit() {
       while (waiting.peek() instanceof Turn turn
           && (!turn.isWanted()
               || (takenBytes + Math.min(turn.bytes(), shareBytes / 2) <= shareBytes
+                  && !yieldsToHandshakes()
                   && hasQueriesForAnother()))) {
         if (waiting.remove().isWanted()) {
           take(turn);

@@ -14,6 +14,12 @@ public final class Turn {
               ? Long.compare(one.arrival, other.arrival)
               : Long.compare(one.order, other.order);
 
+  static final Comparator<Turn> BY_DEADLINE =
+      (one, other) ->
+          one.deadlineNanos == other.deadlineNanos
+              ? Long.compare(one.arrival, other.arrival)
+              : Long.signum(one.deadlineNanos - other.deadlineNanos);
+
   private final AdmissionWindow room;
 
   /** Null for a session's batch. */
@@ -25,6 +31,11 @@ public final class Turn {
   long order;
 
   private long bytes;
+
+  /** For a session's batch: when its client must be seen to, and its bytes if it is cut short. */
+  long deadlineNanos;
+
+  long leastBytes;
 
   /** Null unless it waits. */
   private @Nullable Consumer<Turn> start;
@@ -46,6 +57,15 @@ public final class Turn {
 
   boolean isWanted() {
     return start != null;
+  }
+
+  /** Whether its lane has had room for it, so that it has begun or is about to. */
+  public boolean isInShare() {
+    return isInShare;
+  }
+
+  void cutShort() {
+    bytes = leastBytes;
   }
 
   void noteInShare() {

@@ -97,7 +97,7 @@ public final class Admission {
     this.context = context;
     this.handshakes = context.forHandshakes();
     this.registry = new ConnectionRegistry(context, limits);
-    var feeds = new FeedReader(context, registry.serving().reader());
+    var feeds = new FeedReader(context, registry.serving().reader(), registry.serving().accounts());
     this.newWatcher =
         (client, id) -> new ResumingWatcher(context, feeds, limits.watches(), client, id);
     this.shedder = new LoadShedder(context, registry);

@@ -150,7 +150,7 @@ final class Liveness extends LeaseRenewal {
         && connection.sentBytes() > Link.MAX_UNSENT_BYTES) {
       // It may ping again only once it has read all that the kernel still holds for it.
       hasLimitedKernelBuffer = true;
-      link.limitKernelBuffer();
+      link.limitKernelBuffer(Link.MAX_UNSENT_BYTES);
     }
     if (hasUncountedReplies(repliedNanos)) {
       lookBy(repliedNanos + POLL_NANOS);
@@ -316,15 +316,24 @@ final class Liveness extends LeaseRenewal {
    * seconds after it last read the socket.
    */
   private boolean isLeftWaiting(long nowNanos) {
-    if (isRenewing()
-        || isValidAt(nowNanos)
-        || takesHangUpForRefusal()
-        || !connection.owesAnswer()) {
+    if (isRenewing() || isValidAt(nowNanos) || takesHangUpForRefusal()) {
       return false;
+    } else if (!connection.owesAnswer()) {
+      return isKeptByEvents(nowNanos) && hasMissedPing(nowNanos) && !link.hasUnreadInput();
     }
     boolean isBehind = link.untakenBytes() > 0;
     return (hasMissedPing(nowNanos) || (isBehind && nowNanos - moveByNanos() >= 0))
         && !link.hasUnreadInput();
+  }
+
+  /**
+   * Whether nothing has come from the client for long, though it has heard enough to stay. If its
+   * frames are stuck, it would leave only when its session is about to expire.
+   */
+  private boolean isKeptByEvents(long nowNanos) {
+    return connection.isServing()
+        && nowNanos - heardNanos() > Deadlines.stuck(timeoutMillis())
+        && nowNanos - connection.sentNanos() < Deadlines.trust(timeoutMillis());
   }
 
   /**

@@ -8,6 +8,7 @@ import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.auth.Credentials;
+import io.signalbox.server.flow.Account;
 import io.signalbox.server.flow.Lane;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.WeighedResult;
@@ -43,6 +44,11 @@ final class HeavyRead {
     Object common() {
       Request first = calls.getFirst().request();
       return calls.size() == 1 && first instanceof Request.Lookup ? first : new Object();
+    }
+
+    Question cutShort() {
+      List<Call> few = calls.subList(0, Math.min(calls.size(), Account.FEW_CALLS));
+      return new Question(few, session, credentials, skips, format);
     }
 
     /** The replies to the first of the calls. It may miss. */
@@ -125,7 +131,12 @@ final class HeavyRead {
   private void start(HeavyReads place, Lane in, long allowanceBytes) {
     lane = in;
     endTurn =
-        place.read(question, in, allowanceBytes, seen -> context.loop().execute(() -> take(seen)));
+        place.read(
+            question,
+            in,
+            allowanceBytes,
+            step.account().deadlineNanos(),
+            seen -> context.loop().execute(() -> take(seen)));
     step.account().whenClosed(endTurn);
   }
 

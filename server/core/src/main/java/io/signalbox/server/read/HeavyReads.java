@@ -61,13 +61,16 @@ public final class HeavyReads {
   /**
    * Any loop may call this, and run the task that it returns. That must be done once the result is
    * taken or no longer wanted.
+   *
+   * @param deadlineNanos if it has to wait until after then, only its first few calls are answered
    */
   Runnable read(
       HeavyRead.Question question,
       Lane lane,
       long allowanceBytes,
+      long deadlineNanos,
       Consumer<WeighedResult<List<Reply>>> done) {
-    Member member = new Member(question, done);
+    Member member = new Member(question, deadlineNanos, done);
     Name name = new Name(lane, question.common());
     context
         .loop()
@@ -77,12 +80,17 @@ public final class HeavyReads {
   }
 
   private static final class Member {
-    private final HeavyRead.Question question;
+    private HeavyRead.Question question;
+    private final long deadlineNanos;
     private final Consumer<WeighedResult<List<Reply>>> done;
     private @Nullable Group group;
 
-    Member(HeavyRead.Question question, Consumer<WeighedResult<List<Reply>>> done) {
+    Member(
+        HeavyRead.Question question,
+        long deadlineNanos,
+        Consumer<WeighedResult<List<Reply>>> done) {
       this.question = question;
+      this.deadlineNanos = deadlineNanos;
       this.done = done;
     }
 
@@ -99,6 +107,7 @@ public final class HeavyReads {
     private final long allowanceBytes;
     private final SequencedSet<Member> unanswered = new LinkedHashSet<>();
     private Turn turn;
+    private boolean hasWaited;
     private int members;
     private int outlastedVersions;
 
@@ -125,11 +134,18 @@ public final class HeavyReads {
     }
 
     private Turn awaitTurn() {
-      return context.scheduler().await(name.lane, "", 0, allowanceBytes, _ -> start());
+      Turn next = context.scheduler().await(name.lane, "", 0, allowanceBytes, _ -> start());
+      hasWaited = !next.isInShare();
+      return next;
     }
 
     private void start() {
       waiting.remove(name, this);
+      for (Member member : unanswered) {
+        if (hasWaited && member.deadlineNanos - context.loop().nowNanos() <= 0) {
+          member.question = member.question.cutShort();
+        }
+      }
       attempt(new ReadView(context.store(), context.tables(), ReadView.FRESH));
     }
 

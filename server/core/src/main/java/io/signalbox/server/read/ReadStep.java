@@ -13,6 +13,9 @@ public interface ReadStep {
   /** Nobody may change the list, since another loop may look at it. */
   List<Call> calls();
 
+  /** From now on it has only so many calls. The others are left for the next step. */
+  void keepFirst(int count);
+
   long session();
 
   Credentials credentials();

@@ -129,7 +129,12 @@ public final class Reads {
     if (account.tryRead(step.calls().size())) {
       gather(step, version, rearms);
     } else {
-      account.awaitRead(step.calls().size(), () -> gather(step, ReadView.FRESH, rearms));
+      account.awaitRead(
+          step.calls().size(),
+          calls -> {
+            step.keepFirst(calls);
+            gather(step, ReadView.FRESH, rearms);
+          });
     }
   }
 

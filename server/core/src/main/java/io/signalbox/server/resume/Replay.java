@@ -113,13 +113,18 @@ final class Replay {
         && !watches.hasUnlisted();
   }
 
-  /** Tells whether a new change need not wait in the heap, since it will read that later. */
-  boolean leavesInLog(Change change) {
-    if (!isPaced() || (lastLeft == 0 && watches.undeliveredBytes() < MAX_WAITING_BYTES)) {
+  /**
+   * Tells whether some new changes need not wait in the heap, since it will read them later.
+   *
+   * @param sharedBytes what they take of memory that is not the session's own
+   */
+  boolean leavesInLog(long firstZxid, long lastZxid, long sharedBytes) {
+    if (!isPaced()
+        || (lastLeft == 0 && watches.undeliveredBytes() + sharedBytes < MAX_WAITING_BYTES)) {
       return false;
     }
-    firstLeft = Math.min(firstLeft, change.zxid());
-    lastLeft = Math.max(lastLeft, change.zxid());
+    firstLeft = Math.min(firstLeft, firstZxid);
+    lastLeft = Math.max(lastLeft, lastZxid);
     watches.holdBackAfter(readThrough());
     return true;
   }

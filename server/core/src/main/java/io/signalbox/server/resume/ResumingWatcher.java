@@ -6,6 +6,7 @@ import io.signalbox.protocol.Call;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Reply;
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.flow.Lane;
 import io.signalbox.server.limits.WatchBudget;
 import io.signalbox.server.resume.Effect.Action;
 import io.signalbox.server.resume.Input.Signal;
@@ -14,6 +15,7 @@ import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import io.signalbox.server.watch.FeedReader;
 import io.signalbox.server.watch.LogReader;
+import io.signalbox.server.watch.RestoringTurn;
 import io.signalbox.server.watch.SessionIdentity;
 import io.signalbox.server.watch.SpentWatchesKeeper;
 import io.signalbox.server.watch.SubscriptionReader;
@@ -30,6 +32,11 @@ import org.jspecify.annotations.Nullable;
 public final class ResumingWatcher extends Watcher {
   private final SpentWatchesKeeper notes = new SpentWatchesKeeper(this);
   private final Resume resume;
+  private final RestoringTurn turn;
+
+  /** Of the last page of the logs. */
+  private int replayedRows;
+
   private @Nullable SubscriptionReader loader;
   private Loop.Timer nextReading = () -> {};
   private Loop.Timer nextWaking = () -> {};
@@ -41,6 +48,7 @@ public final class ResumingWatcher extends Watcher {
       WatchClient client,
       SessionIdentity identity) {
     super(context, feedReader, budget, client, identity);
+    this.turn = new RestoringTurn(context);
     this.resume =
         new Resume(watches, client, identity, context.settings().tuning(), this::newReplay);
   }
@@ -66,20 +74,14 @@ public final class ResumingWatcher extends Watcher {
       case Action.LOAD_MORE -> requireNonNull(loader).readOn();
       case Effect.Redirect it -> {
         loader = null;
+        turn.resize(it.subscriptions().size());
         redirect(
             it.subscriptions(),
             it.trimmedZxid(),
             it.version(),
             through -> apply(new Input.Redirected(it, through)));
       }
-      case Effect.ReadLog(var log, var after) -> {
-        List<Change> page = new ArrayList<>();
-        log.readOn(
-            client.cursor(),
-            client::isOpen,
-            page::add,
-            () -> apply(new Input.LogPage(after, page)));
-      }
+      case Effect.ReadLog asked -> turn.awaitToReplay(replayedRows, () -> readLog(asked));
       case Effect.Reach(long zxid) -> context.tail().whenReached(zxid, this::endStepAtWatermark);
       case Effect.Subscribe it ->
           client.subscribe(it.watches(), version -> apply(new Input.Subscribed(it, version)));
@@ -112,6 +114,25 @@ public final class ResumingWatcher extends Watcher {
     }
   }
 
+  private void readLog(Effect.ReadLog asked) {
+    List<Change> page = new ArrayList<>();
+    Runnable done =
+        () -> {
+          replayedRows = page.size();
+          if (watches.hasHadPersistent() && !isRedirecting()) {
+            // Its replay may take any time, so each page has a turn of its own.
+            turn.end();
+          }
+          apply(new Input.LogPage(asked.after(), page));
+        };
+    asked.log().readOn(client.cursor(), client::isOpen, page::add, done);
+  }
+
+  @Override
+  protected void noteResting() {
+    turn.end();
+  }
+
   private void endStepAtWatermark() {
     long version = context.tail().watermark();
     endStep(version, () -> apply(new Input.Reached(version)));
@@ -131,8 +152,17 @@ public final class ResumingWatcher extends Watcher {
   @Override
   public void start(long version, Runnable enrolled) {
     notes.noteAttached(version);
-    loader = new SubscriptionReader(this, page -> apply(new Input.Loaded(page)));
-    loader.begin(version, enrolled);
+    var reader = new SubscriptionReader(this, page -> apply(new Input.Loaded(page)));
+    loader = reader;
+    // A turn that is given at once begins first, so that both reads share a trip.
+    boolean waits = identity.isResumed() && !turn.awaitToRestore(reader::readFirst);
+    reader.begin(version, enrolled);
+    if (waits) {
+      // A few watches cost no more than their session's handshake did.
+      reader.glance(Lane.ROWS_A_PIECE, turn::end);
+    } else if (!identity.isResumed()) {
+      reader.readFirst();
+    }
   }
 
   @Override
@@ -183,8 +213,9 @@ public final class ResumingWatcher extends Watcher {
   }
 
   @Override
-  protected boolean leavesInLog(Change change) {
-    return resume.replayUnderWay() instanceof Replay replay && replay.leavesInLog(change);
+  protected boolean leavesInLog(long firstZxid, long lastZxid, long sharedBytes) {
+    return resume.replayUnderWay() instanceof Replay replay
+        && replay.leavesInLog(firstZxid, lastZxid, sharedBytes);
   }
 
   @Override
@@ -203,6 +234,7 @@ public final class ResumingWatcher extends Watcher {
   public void close() {
     nextReading.cancel();
     nextWaking.cancel();
+    turn.end();
     notes.close(true);
     super.close();
   }

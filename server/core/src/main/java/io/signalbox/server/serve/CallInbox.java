@@ -1,9 +1,12 @@
 package io.signalbox.server.serve;
 
 import static io.signalbox.server.serve.WaitingCalls.NONE;
+import static java.util.Objects.requireNonNull;
 
 import io.signalbox.protocol.Call;
+import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Reply;
+import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Link;
 import io.signalbox.server.client.ClientTraits;
 import io.signalbox.server.report.ClientStats;
@@ -16,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The receiving half of a {@link Connection}: its unanswered calls, oldest first. Those for which
  * there is room are decoded at once, and join the loop's {@link WaitingCalls}. Any others wait in a
- * {@link Backlog}, which exists only meanwhile.
+ * {@link Backlog}, which exists only meanwhile. When the loop has no room even for that, the newest
+ * become {@link RefusedCalls}.
  */
 public abstract class CallInbox extends Outbox {
   /** A rest costs two system calls, and saves one for each frame that comes meanwhile. */
@@ -30,7 +34,16 @@ public abstract class CallInbox extends Outbox {
   /** A dead client can seem alive for this long. */
   private static final long MAX_REST_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** To answer so many takes a few hundred microseconds. */
+  private static final int MAX_REFUSALS_AT_ONCE = 1024;
+
+  private static final Reply NO_ROOM = Reply.refusal(ErrorCode.OPERATION_TIMEOUT);
+
   private @Nullable Backlog backlog;
+
+  /** Null unless it has some. No call is taken until they are answered, as across a reconnect. */
+  private @Nullable RefusedCalls refused;
+
   private int first = NONE;
   private int last = NONE;
   private int callCount;
@@ -60,6 +73,45 @@ public abstract class CallInbox extends Outbox {
       backlog = backlog == null ? new Backlog(serving.loop(), link) : backlog;
       backlog.add(ByteBuffer.wrap(bytes, offset, length), heardNanos);
     }
+  }
+
+  /** Whether its next call must be {@linkplain #refuse refused}. */
+  final boolean refusesCalls() {
+    return refused != null || (callCount >= MIN_CALLS_TO_REST && isCrowdedOut(waitingBytes()));
+  }
+
+  /** Takes a frame that has a header, and tells whether it is a call that can be refused. */
+  final boolean refuse(byte[] bytes, int offset, int length) {
+    if (length > Link.MAX_UNSENT_BYTES) {
+      return false;
+    }
+    Call call = Call.decode(bytes, offset, length, traits().takesServerForKeeper());
+    if (!(call.request() instanceof Request.Read || call.request() instanceof Request.Write)) {
+      return false;
+    }
+    refused = refused == null ? new RefusedCalls() : refused;
+    refused.add(call.xid(), traits().adapt(call.request(), NO_ROOM));
+    serving.accounts().noteRefused();
+    return true;
+  }
+
+  final boolean hasRefused() {
+    return refused != null;
+  }
+
+  /** Whether the oldest unanswered call has been refused. */
+  final boolean owesRefusal() {
+    return refused != null && callCount == 0 && backlog == null;
+  }
+
+  /** Answers some of those, given that it owes one. */
+  final void answerRefused(long zxid, long heardNanos, long nowNanos) {
+    RefusedCalls calls = requireNonNull(refused);
+    for (int left = MAX_REFUSALS_AT_ONCE; left > 0 && !calls.isEmpty(); left--) {
+      Reply reply = calls.oldestReply();
+      addReply(calls.remove(), zxid, reply, heardNanos, nowNanos);
+    }
+    refused = calls.isEmpty() ? null : calls;
   }
 
   /** Decodes as much of the backlog as there is room for. */
@@ -135,6 +187,7 @@ public abstract class CallInbox extends Outbox {
   }
 
   protected final void dropBacklog() {
+    refused = null;
     if (backlog != null) {
       backlog.clear();
       backlog = null;
@@ -142,11 +195,11 @@ public abstract class CallInbox extends Outbox {
   }
 
   public final boolean hasCalls() {
-    return callCount > 0 || backlog != null;
+    return callCount > 0 || backlog != null || refused != null;
   }
 
   final boolean hasJustOneCall() {
-    return callCount == 1 && backlog == null;
+    return callCount == 1 && backlog == null && refused == null;
   }
 
   /** How many unanswered calls have been decoded. */
@@ -214,6 +267,8 @@ public abstract class CallInbox extends Outbox {
 
   /** What all its calls take of the heap. */
   final long waitingBytes() {
-    return waitingBytes + (backlog == null ? 0 : backlog.heldBytes());
+    return waitingBytes
+        + (backlog == null ? 0 : backlog.heldBytes())
+        + (refused == null ? 0 : refused.heldBytes());
   }
 }

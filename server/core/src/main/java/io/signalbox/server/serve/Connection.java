@@ -46,6 +46,9 @@ public abstract class Connection extends CallTimer
   /** Whether it is among those that the loop will flush once it has read all that has come. */
   private boolean awaitsTurn;
 
+  /** Whether it is to be flushed when its link has sent some more. */
+  private boolean awaitsSending;
+
   /** Both are null until its first frame. */
   private @Nullable Login login;
 
@@ -151,6 +154,11 @@ public abstract class Connection extends CallTimer
     }
     recount();
     // Calls that came together are served together, so the session hears of them after the last.
+    askForTurn();
+  }
+
+  /** Has it flushed in a later task. */
+  final void askForTurn() {
     if (!awaitsTurn) {
       awaitsTurn = true;
       serving.giveTurn(this);
@@ -171,6 +179,14 @@ public abstract class Connection extends CallTimer
       }
     } else if (length < Call.HEADER_BYTES) {
       end(Ending.BAD_FRAME);
+    } else if (refusesCalls()
+        && isServing()
+        && !handler().awaitsList()
+        && refuse(bytes, offset, length)) {
+      // It has its answer in its turn.
+    } else if (hasRefused()) {
+      // Such as a login, which can neither be refused nor pass the calls that were.
+      overrun();
     } else {
       addCall(bytes, offset, length, heardNanos());
       if (limiter() instanceof Limiter limiter) {
@@ -325,9 +341,24 @@ public abstract class Connection extends CallTimer
       // It has buffered Link.GRAIN_BYTES or more, and no handshake is that long.
       serving.accounts().noteOversizedHandshake();
       end(Ending.BAD_FRAME);
+    } else if (awaitsSending && isServing()) {
+      awaitsSending = false;
+      flush();
     } else {
       recount();
     }
+  }
+
+  /** Whether its link has less than so much to send. If not, it is flushed when that may change. */
+  final boolean hasSentAllBut(int bytes) {
+    awaitsSending = link.unsentBytes() >= bytes;
+    return !awaitsSending;
+  }
+
+  /** That is half of the time for which a client waits in silence. */
+  @Override
+  public final long deadlineNanos() {
+    return sentNanos() + Deadlines.trust(lease().timeoutMillis()) / 2;
   }
 
   /** Reports its memory to the budget, which may then close this connection or another. */

@@ -21,6 +21,7 @@ import java.util.OptionalLong;
  *   earlyPing                          0.7      9.4   an idle client may ping
  *   latePing                           1.6     10.3   its ping has come
  *   slowestPing                        3.0     20.3   so has that of any client
+ *   stuck                              3.0     22.5   one that events keep here is sent on
  * After the last frame to a client
  *   lastChance                         2.0     19     the next must leave
  *   trust                              2.7     20     it gives up its locks, and moves
@@ -89,6 +90,11 @@ public final class Deadlines {
 
   public static long slowestPing(int timeoutMillis) {
     return 2 * ping(timeoutMillis) + PING_JITTER;
+  }
+
+  /** It would have left by now had it been sent nothing, and still has time to move. */
+  public static long stuck(int timeoutMillis) {
+    return trust(timeoutMillis) + Math.max(PING_JITTER, ping(timeoutMillis) / 4);
   }
 
   public static long lastChance(int timeoutMillis) {

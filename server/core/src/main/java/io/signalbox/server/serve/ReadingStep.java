@@ -92,7 +92,7 @@ final class ReadingStep extends Step implements ReadStep {
   private void dropUnsetAndEnd(long version, List<Reply> replies) {
     Watcher watcher = session.watcher();
     if (session.connection.isOpen()
-        && !watcher.holdsUpRepliesAt(version, () -> dropUnsetAndEnd(version, replies))) {
+        && !watcher.holdsUpRepliesAt(version, version, () -> dropUnsetAndEnd(version, replies))) {
       session.advanceTo(version);
       watcher.deliver(version);
       watcher.dropUnset(leftUnset(replies), version, () -> session.endRead(this, version, replies));

@@ -124,7 +124,7 @@ public final class ServingContext {
     }
   }
 
-  Accounts accounts() {
+  public Accounts accounts() {
     return accounts;
   }
 

@@ -153,6 +153,10 @@ public final class Session extends StepQueue implements CallHandler {
     }
     if (isIdle() && connection.nextCall() instanceof Call call && connection.isReady()) {
       serve(call);
+    } else if (connection.owesRefusal() && isIdle() && connection.isReady()) {
+      connection.answerRefused(
+          watcher.zxidOfRefusal(), connection.heardNanos(), connection.nowNanos());
+      connection.askForTurn();
     }
     if (stepToOverlap() instanceof Step ahead
         && connection.isReady()
@@ -394,7 +398,7 @@ public final class Session extends StepQueue implements CallHandler {
   /** Answers a call that needs nothing of the store. */
   private void refuse(Call call, ErrorCode error) {
     Step step = beginAlone(call);
-    answer(call, cursor(), Reply.refusal(error));
+    answer(call, watcher.zxidOfRefusal(), Reply.refusal(error));
     context.loop().execute(() -> finish(step));
   }
 

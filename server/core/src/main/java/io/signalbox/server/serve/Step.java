@@ -9,9 +9,14 @@ import java.util.List;
  * request has in flight. Its session keeps no reference to it.
  */
 class Step extends Predecessor {
-  final List<Call> calls;
+  List<Call> calls;
 
   Step(List<Call> calls) {
     this.calls = calls;
+  }
+
+  /** Before it has asked the store anything. The other calls are left for the next step. */
+  public final void keepFirst(int count) {
+    calls = count < calls.size() ? List.copyOf(calls.subList(0, count)) : calls;
   }
 }

@@ -135,7 +135,7 @@ abstract class StepQueue {
         context.tail().whenReached(version, again);
         return;
       }
-      if (watcher().holdsUpRepliesAt(version, again)) {
+      if (watcher().holdsUpRepliesAt(version, firstZxid, again)) {
         connection.mark(StageMarks.EVENTS, connection.nowNanos());
         return;
       }
@@ -164,17 +164,13 @@ abstract class StepQueue {
   final void answer(Call call, long zxid, Reply reply) {
     Invariant.check(call == connection.nextCall(), "a reply answers the call that was executed");
     Invariant.check(zxid <= cursor, "a reply leaves only after the feeds through its zxid");
-    deliver(zxid);
+    if (isWatcherBusy()) {
+      watcher().deliver(zxid);
+    }
     Request request = call.request();
     connection.showChecks(request, reply);
     connection.answer(
         zxid, Watch.isNamedBy(request) ? watcher().answer(request, zxid, reply) : reply);
-  }
-
-  private void deliver(long zxid) {
-    if (isWatcherBusy()) {
-      watcher().deliver(zxid);
-    }
   }
 
   /** Ends the oldest step without a look at the store. */
@@ -183,7 +179,9 @@ abstract class StepQueue {
       isIdle = true;
       connection.markIdle();
       // Not while a step is under way: its reply may have a zxid that is below the cursor.
-      deliver(cursor);
+      if (isWatcherBusy()) {
+        watcher().deliverSome(cursor);
+      }
     } else {
       Runnable turn = secondsTurn;
       becomeOldest(second);

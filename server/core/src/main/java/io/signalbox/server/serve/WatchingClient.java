@@ -74,6 +74,21 @@ record WatchingClient(Session session, Connection connection, Lease lease) imple
   }
 
   @Override
+  public void overrun() {
+    connection.overrun();
+  }
+
+  @Override
+  public boolean hasSentAllBut(int bytes) {
+    return connection.hasSentAllBut(bytes);
+  }
+
+  @Override
+  public void limitKernelBuffer(int bytes) {
+    connection.link.limitKernelBuffer(bytes);
+  }
+
+  @Override
   public void sendOn() {
     session.context.loop().execute(() -> connection.end(Ending.MOVE));
   }

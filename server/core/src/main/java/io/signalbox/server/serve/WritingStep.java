@@ -45,11 +45,12 @@ class WritingStep extends Step implements WriteListener {
     if (session.connection.tryWrite(calls.size(), nodes, bytes)) {
       submit(upkeep);
     } else {
-      session.connection.awaitWrite(calls.size(), nodes, bytes, () -> submitLate(upkeep));
+      session.connection.awaitWrite(calls.size(), nodes, bytes, count -> submitLate(count, upkeep));
     }
   }
 
-  private void submitLate(WriteBatch.Upkeep upkeep) {
+  private void submitLate(int count, WriteBatch.Upkeep upkeep) {
+    keepFirst(count);
     session.connection.charge(StageMarks.ADMISSION, session.connection.nowNanos());
     submit(upkeep);
   }

@@ -43,6 +43,13 @@ public final class LocalSubscription {
   @Nullable LocalSubscription next;
   boolean isListening;
 
+  /**
+   * Null unless the change at this position waits in its session's queue, and any later ones here.
+   */
+  SharedChanges.@Nullable Log log;
+
+  long position;
+
   private byte state;
   long armedAt;
   long firedAt;
@@ -116,6 +123,13 @@ public final class LocalSubscription {
 
   public boolean isListening() {
     return isListening;
+  }
+
+  void leaveLog() {
+    if (log != null) {
+      log.leave();
+      log = null;
+    }
   }
 
   public boolean isStored() {

@@ -31,7 +31,7 @@ final class Redirection {
   interface Listener {
     void offer(Change change);
 
-    int tellThrough(long version);
+    void tellThrough(long version);
 
     void giveUp();
   }

@@ -42,8 +42,6 @@ public final class SessionWatches implements HeldWatches {
   /** So many removed watches count as spent. More could be made without any write. */
   private static final int MAX_REMOVED_AS_SPENT = 1024;
 
-  private static final int MIN_BYTES_BEFORE_A_PAUSE = 16 * 1024;
-
   private final Map<Watch, LocalSubscription> byWatch = new LinkedHashMap<>(2);
   private final Watcher watcher;
   private final WatchClient client;
@@ -61,10 +59,12 @@ public final class SessionWatches implements HeldWatches {
   /** The number of the queue that has its undelivered changes, if there are any. */
   private int queue = ChangeQueues.NONE;
 
-  /** The changes that it has taken since none was last waiting, and those that were new. */
-  private int added;
+  /** The most that the queue has held since it was last empty. */
+  private int longestQueue;
 
-  private int offered;
+  /** Of the last change that it has taken out. */
+  private long takenZxid;
+
   private long undeliveredBytes;
 
   /** Changes after this one may not all have been added yet. Null if they have. */
@@ -514,10 +514,6 @@ public final class SessionWatches implements HeldWatches {
     return feedReader.queues.get(queue);
   }
 
-  int undeliveredCount() {
-    return hasUndelivered() ? changes().size() : 0;
-  }
-
   boolean hasUndelivered() {
     return queue != ChangeQueues.NONE;
   }
@@ -540,12 +536,34 @@ public final class SessionWatches implements HeldWatches {
     replayAfterZxid = zxid;
   }
 
+  boolean isHeldBack() {
+    return knownThrough != null;
+  }
+
   /** Takes a change that has only just been made. */
   void offer(Change change) {
     add(change);
-    if (++offered == MAX_BACKLOG) {
+    if (changes().size() == MAX_BACKLOG) {
       watcher.giveUp();
     }
+  }
+
+  /**
+   * Takes a log's changes from the position on. Only the oldest that it has left joins the queue.
+   */
+  void offer(LocalSubscription local, SharedChanges.Log log, long position) {
+    if (local.log != null) {
+      if (log.end() - local.position >= MAX_BACKLOG) {
+        watcher.giveUp();
+      }
+      return;
+    }
+    if (hasUndelivered() || position + 1 < log.end()) {
+      log.join();
+      local.log = log;
+      local.position = position;
+    }
+    add(log.get(position));
   }
 
   public void add(Change change) {
@@ -553,61 +571,114 @@ public final class SessionWatches implements HeldWatches {
       queue = feedReader.queues.borrow();
     }
     changes().add(change);
-    added++;
+    longestQueue = Math.max(longestQueue, changes().size());
     undeliveredBytes += change.weightBytes();
   }
 
   private void giveBackQueue() {
-    feedReader.queues.giveBack(queue, added);
+    feedReader.queues.giveBack(queue, longestQueue);
     queue = ChangeQueues.NONE;
-    added = 0;
-    offered = 0;
+    longestQueue = 0;
     undeliveredBytes = 0;
   }
 
   /**
    * Gives out the events up to and including a zxid, in commit order. Every change up to there must
    * have been added, or be held back. It stops early at a change that the client may yet ask for.
-   *
-   * @param mayPause it also stops once it has filled the client's link
    */
-  void deliver(long throughZxid, boolean mayPause) {
-    long pauseAtBytes = mayPause ? undeliveredBytes - MIN_BYTES_BEFORE_A_PAUSE : -1;
+  void deliver(long throughZxid) {
+    deliver(throughZxid, Long.MAX_VALUE, false);
+  }
+
+  /**
+   * The same, but it pauses once it has looked at changes of so much weight.
+   *
+   * @param endsZxid it also pauses as soon as it is not {@linkplain #isWithinZxid within a zxid}
+   */
+  void deliver(long throughZxid, long maxBytes, boolean endsZxid) {
+    long bytes = 0;
+    int taken = 0;
     isPaused = false;
     while (hasUndeliveredThrough(throughZxid)
         && !awaitsUnknown
         && (knownThrough == null || hasUndeliveredThrough(knownThrough))) {
-      if (undeliveredBytes < pauseAtBytes && !client.isReady()) {
-        isPaused = true;
-        return;
-      }
       Change change = changes().element();
-      boolean fires = false;
-      boolean mayYetFire = false;
-      List<LocalSubscription> concerned = concernedBy(change);
+      isPaused = bytes >= maxBytes || (endsZxid && taken > 0 && !isWithinZxid());
+      if (isPaused || !deliverOldest(change, throughZxid)) {
+        break;
+      }
+      bytes += change.weightBytes();
+      taken++;
+    }
+    watcher.context.loop().noteWork(taken);
+  }
+
+  /** Tells whether it has. */
+  private boolean deliverOldest(Change change, long throughZxid) {
+    boolean fires = false;
+    boolean mayYetFire = false;
+    List<LocalSubscription> concerned = concernedBy(change);
+    for (LocalSubscription local : concerned) {
+      fires |= local.isHeld() && isNewsTo(local, change);
+      mayYetFire |= local.is(State.UNLISTED);
+    }
+    if (mayYetFire && !fires) {
+      return false;
+    }
+    undeliveredBytes -= changes().remove().weightBytes();
+    takenZxid = change.zxid();
+    mayOweUnnamed |= !fires && concerned.stream().anyMatch(LocalSubscription::isUnused);
+    if (fires) {
+      // One event serves every watch that it concerns, at the client and so here.
+      boolean isSent = client.tell(change);
       for (LocalSubscription local : concerned) {
-        fires |= local.isHeld() && isNewsTo(local, change);
-        mayYetFire |= local.is(State.UNLISTED);
+        spend(local, change, isSent);
       }
-      if (mayYetFire && !fires) {
-        return;
-      }
-      undeliveredBytes -= changes().remove().weightBytes();
-      if (changes().isEmpty()) {
-        giveBackQueue();
-      }
-      mayOweUnnamed |= !fires && concerned.stream().anyMatch(LocalSubscription::isUnused);
-      if (fires) {
-        // One event serves every watch that it concerns, at the client and so here.
-        boolean isSent = client.tell(change);
-        for (LocalSubscription local : concerned) {
-          spend(local, change, isSent);
-        }
-      } else if (change.acl().length > LongAcls.MAX_INLINE_BYTES
-          && concerned.stream().anyMatch(LocalSubscription::isUnused)) {
-        watcher.garbage.noteUrgentLeftOver();
+    } else if (change.acl().length > LongAcls.MAX_INLINE_BYTES
+        && concerned.stream().anyMatch(LocalSubscription::isUnused)) {
+      watcher.garbage.noteUrgentLeftOver();
+    }
+    for (LocalSubscription local : concerned) {
+      if (local.log instanceof SharedChanges.Log log
+          && log.get(local.position).compareTo(change) <= 0) {
+        readOn(local, log, throughZxid);
       }
     }
+    if (changes().isEmpty()) {
+      giveBackQueue();
+    }
+    return true;
+  }
+
+  /** A spent watch can be set again only by a reply that follows the events through the zxid. */
+  private void readOn(LocalSubscription local, SharedChanges.Log log, long throughZxid) {
+    local.position++;
+    if (local.is(State.IDLE) && !local.isUnused() && !watcher.isResuming()) {
+      local.position = log.firstAfter(throughZxid, local.position);
+    }
+    if (local.position == log.end()) {
+      local.leaveLog();
+    } else {
+      add(log.get(local.position));
+    }
+  }
+
+  /** Whether it has given out only some of the changes that share a zxid. */
+  boolean isWithinZxid() {
+    return hasUndeliveredThrough(takenZxid);
+  }
+
+  /** Gives out the rest of those, and tells the highest zxid that a reply may then have. */
+  long finishZxid() {
+    deliver(takenZxid);
+    return Math.max(takenZxid, knownZxid());
+  }
+
+  /**
+   * The zxid through which every event has been given out, given that the feeds have come so far.
+   */
+  long deliveredThrough(long version) {
+    return hasUndelivered() ? Math.min(client.cursor(), changes().element().zxid() - 1) : version;
   }
 
   public boolean isPaused() {

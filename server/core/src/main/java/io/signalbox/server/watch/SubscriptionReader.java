@@ -9,7 +9,6 @@ import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.keys.RangeRead;
 import io.signalbox.server.schema.keys.Watch;
 import io.signalbox.server.schema.sessions.SessionState;
-import io.signalbox.server.txn.ReadRunner;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -59,6 +58,7 @@ public final class SubscriptionReader {
   private long trimmedZxid;
   private long version;
   private int maxPages = PAGES_AT_ONCE;
+  private boolean hasBegun;
 
   public SubscriptionReader(Watcher watcher, Consumer<Page> loaded) {
     this.loaded = loaded;
@@ -69,33 +69,58 @@ public final class SubscriptionReader {
     this.pageRows = watcher.context.settings().tuning().catchUpRows();
   }
 
-  /** See {@link Watcher#start}. */
+  /** See {@link Watcher#start}. A page may take many trips, and heartbeats must not wait for it. */
   public void begin(long attachedVersion, Runnable enrolled) {
+    version = Math.max(attachedVersion, watcher.context.tail().watermark());
     var state = tables.sessions().state(session);
-    var first = tables.watchTables().subscriptions(session, pageRows);
-    ReadRunner reader = watcher.context.readRunner().forHandshakes();
-    long from = Math.max(attachedVersion, watcher.context.tail().watermark());
-    // Both begin in one trip, but a page may take many, and heartbeats must not wait for it.
-    reader.read(
-        from,
-        watcher.client::isOpen,
+    readForHandshake(
         view -> view.get(state),
         found -> {
           if (isOwn(found)) {
             enrolled.run();
           }
         });
-    reader.read(
-        from,
-        watcher.client::isOpen,
-        view -> new Found(view.get(state), listsLateAcrossALoad(view), rowsOf(first, view)),
+  }
+
+  /** Reads the first page, unless a {@link #glance} has been enough. */
+  public void readFirst() {
+    if (!hasBegun) {
+      hasBegun = true;
+      readFirst(pageRows, this::acceptFirst);
+    }
+  }
+
+  /** Reads so many rows, and takes them for the first page if there are no more. */
+  public void glance(int rows, Runnable wasEnough) {
+    readFirst(
+        Math.min(rows, pageRows),
         found -> {
-          if (isOwn(found.state)) {
-            accept(found.rows, found.isFromBeforeALoad && !found.state.wasMoved());
-          } else {
-            watcher.client.dismiss();
+          if (!hasBegun && found.rows.subscriptions.size() < found.rows.askedRows) {
+            hasBegun = true;
+            wasEnough.run();
+            acceptFirst(found);
           }
         });
+  }
+
+  private void readFirst(int rows, Consumer<Found> done) {
+    var state = tables.sessions().state(session);
+    var first = tables.watchTables().subscriptions(session, rows);
+    version = Math.max(version, watcher.context.tail().watermark());
+    readForHandshake(
+        view -> new Found(view.get(state), listsLateAcrossALoad(view), rowsOf(first, view)), done);
+  }
+
+  private void acceptFirst(Found found) {
+    if (isOwn(found.state)) {
+      accept(found.rows, found.isFromBeforeALoad && !found.state.wasMoved());
+    } else {
+      watcher.client.dismiss();
+    }
+  }
+
+  private <T> void readForHandshake(Function<ReadView, T> look, Consumer<T> done) {
+    watcher.context.readRunner().forHandshakes().read(version, watcher.client::isOpen, look, done);
   }
 
   private boolean isOwn(SessionState state) {

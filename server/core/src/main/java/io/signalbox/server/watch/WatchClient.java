@@ -37,6 +37,17 @@ public interface WatchClient extends ClientView {
   /** Its session has ended or moved, or may have. The client will learn which by reconnecting. */
   void dismiss();
 
+  /**
+   * Closes its connection at once, since there is no room for the changes that it has yet to get.
+   */
+  void overrun();
+
+  /** Whether its link has less than so much to send. If not, it is woken when that may change. */
+  boolean hasSentAllBut(int bytes);
+
+  /** From now on its kernel keeps only about so much that its machine has no room for. */
+  void limitKernelBuffer(int bytes);
+
   /** Makes the client reconnect, as a drain does. */
   void sendOn();
 

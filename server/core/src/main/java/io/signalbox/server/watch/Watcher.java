@@ -52,6 +52,12 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
   /** Null unless some of its subscriptions may still name another feed. */
   private @Nullable Redirection redirection;
 
+  /** Null unless it has more than a few events to deliver that could go now. */
+  private BacklogLine.@Nullable Place behind;
+
+  /** Whether events have had the idle session's last turn. */
+  private boolean hasMovedCursor;
+
   /** It has taken changes, and waits for the {@link FeedReader} to give it its turn. */
   boolean isUntold;
 
@@ -110,8 +116,15 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
   /** Whether that may take any time, and leaves no turn for a round. */
   protected abstract boolean isPacedReplay();
 
-  /** Tells whether a new change need not wait in the heap, since it will read that later. */
-  protected abstract boolean leavesInLog(Change change);
+  /**
+   * Tells whether some new changes need not wait in the heap, since it will read them later.
+   *
+   * @param sharedBytes what they take of the loop's {@link SharedChanges}
+   */
+  protected abstract boolean leavesInLog(long firstZxid, long lastZxid, long sharedBytes);
+
+  /** It has nothing under way by which it restores watches. */
+  protected abstract void noteResting();
 
   /** Goes ahead of an idle session's chores, and tells whether its calls must wait. */
   protected abstract boolean takeTurn();
@@ -133,6 +146,17 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
   private void noteRedirected() {
     redirection = null;
     noteChores();
+    restUnlessRestoring();
+  }
+
+  protected final boolean isRedirecting() {
+    return redirection != null;
+  }
+
+  private void restUnlessRestoring() {
+    if (!isRestoring() && !isRedirecting()) {
+      noteResting();
+    }
   }
 
   /**
@@ -144,6 +168,7 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
         || isResuming()
         || redirection != null
         || watches.hasUndelivered()
+        || behind != null
         || hasChores;
   }
 
@@ -162,15 +187,12 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
     }
     if (!client.isIdle()) {
       // A session whose calls always overlapped would never get round to anything else.
-      return hasChores && redirection == null && garbage.isDue();
+      return (behind != null && goesOnToReplies(behind)) || isChoreDue();
     }
-    long heardThrough = redirection == null ? offeredThrough : redirection.polledThrough();
-    if (heardThrough > client.cursor()) {
-      client.advanceTo(heardThrough);
-      deliverAtItsPace();
-      client.wake();
+    if (behind == null ? movesCursor() : catchesUp(behind)) {
       return true;
     }
+    hasMovedCursor = false;
     hasChores |= isResuming();
     return takeTurn()
         || beginChore()
@@ -178,6 +200,60 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
         || (redirection != null
             && client.nextCall() instanceof Call call
             && call.request() instanceof Request.Close);
+  }
+
+  /** Gives events the turn, unless they had the last one. So no stream of them starves the rest. */
+  private boolean movesCursor() {
+    if (heardThrough() <= client.cursor()) {
+      return false;
+    } else if (hasMovedCursor) {
+      feedReader.remind(this);
+      return false;
+    }
+    hasMovedCursor = true;
+    client.advanceTo(heardThrough());
+    deliverSome(client.cursor());
+    client.wake();
+    return true;
+  }
+
+  private long heardThrough() {
+    return redirection == null ? offeredThrough : redirection.polledThrough();
+  }
+
+  /** Tells whether calls and chores must wait. They may begin between two slices of events. */
+  private boolean catchesUp(BacklogLine.Place place) {
+    if (watches.isHeldBack()) {
+      // A replay has its log packed as far as the cursor.
+      client.advanceTo(heardThrough());
+    }
+    if (!place.hasSlice()) {
+      place.awaitTurn();
+      // A round goes by the zxid through which all has been sent.
+      return isResuming() || (isChoreDue() && watches.isWithinZxid());
+    } else if (isResuming()) {
+      return false;
+    }
+    deliverSome(client.cursor(), isChoreDue());
+    client.wake();
+    return true;
+  }
+
+  /** Tells whether replies wait for the events ahead of them, or did so until now. */
+  private static boolean goesOnToReplies(BacklogLine.Place place) {
+    if (!(place.replies instanceof Runnable replies)) {
+      return false;
+    } else if (place.hasSlice()) {
+      place.replies = null;
+      replies.run();
+    } else {
+      place.awaitTurn();
+    }
+    return true;
+  }
+
+  private boolean isChoreDue() {
+    return hasChores && redirection == null && garbage.isDue();
   }
 
   private boolean beginChore() {
@@ -197,19 +273,26 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
   }
 
   /**
-   * Whether a reply at the version, which the watermark has reached, would overtake an event that
-   * has yet to be polled, or that the client may yet ask for. If so, the task is run when it is
-   * worth asking again.
+   * Whether replies at the version, which the watermark has reached, would overtake an event that
+   * has yet to be polled, that the client may yet ask for, or that waits for its turn. If so, the
+   * task is run when it is worth asking again.
+   *
+   * @param firstZxid that of the first reply. Some or all of the events through it are queued
    */
-  public boolean holdsUpRepliesAt(long version, Runnable retry) {
+  public boolean holdsUpRepliesAt(long version, long firstZxid, Runnable retry) {
     if (redirection != null && redirection.polledThrough() < version) {
       redirection.whenPolled(version, retry);
       return true;
     }
-    if (!watches.awaitsListThrough(version)) {
-      return false;
+    if (watches.awaitsListThrough(version)) {
+      heldUp = retry;
+    } else {
+      deliverSome(firstZxid);
+      if (behind == null) {
+        return false;
+      }
+      behind.replies = retry;
     }
-    heldUp = retry;
     client.wake();
     return true;
   }
@@ -237,7 +320,34 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
 
   /** Queues the events through a zxid that the cursor has reached. */
   public void deliver(long throughZxid) {
-    watches.deliver(throughZxid, false);
+    watches.deliver(throughZxid);
+  }
+
+  /** The same, but only a few, or a slice in its turn. It sees to the rest by itself. */
+  public void deliverSome(long throughZxid) {
+    deliverSome(throughZxid, false);
+  }
+
+  private void deliverSome(long throughZxid, boolean endsZxid) {
+    int maxBytes = behind == null ? BacklogLine.FEW_BYTES : behind.takeSlice();
+    watches.deliver(throughZxid, maxBytes, endsZxid);
+    if (!watches.isPaused()) {
+      leaveLine();
+    } else if (behind == null) {
+      behind = feedReader.backlogs.new Place(client);
+    }
+  }
+
+  private void leaveLine() {
+    if (behind != null) {
+      behind.leave();
+      behind = null;
+    }
+  }
+
+  /** The zxid for a reply that shows nothing of the store, and so need wait for no backlog. */
+  public long zxidOfRefusal() {
+    return behind == null ? client.cursor() : watches.finishZxid();
   }
 
   /**
@@ -254,7 +364,7 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
     if (!watches.hasUndeliveredThrough(version) || isRestoring()) {
       return false;
     }
-    return isIdle() ? isUntold : heldUp == null;
+    return isIdle() ? isUntold || (behind != null && !isPacedReplay()) : heldUp == null;
   }
 
   /** Whether neither it nor its session is in a step. */
@@ -391,13 +501,9 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
   /** Ends its step, if there is one, without a look at the store. */
   protected final void finishStep() {
     step = Step.NONE;
-    deliverAtItsPace();
+    deliverSome(client.cursor());
     client.wake();
-  }
-
-  /** Only a resumption holds up the calls, and goes on, if some events are left waiting. */
-  private void deliverAtItsPace() {
-    watches.deliver(client.cursor(), isResuming() && watches.hasHadPersistent());
+    restUnlessRestoring();
   }
 
   void noteChores() {
@@ -427,33 +533,48 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
     update.commit(version, _ -> client.dismiss());
   }
 
-  /** Takes a change from a feed, and tells whether the subscription was waiting for one. */
-  boolean offer(LocalSubscription local, Change change, boolean isShared) {
+  /** A feed has a change for the subscription. Tells whether that is waiting for one. */
+  boolean awaits(LocalSubscription local, Watch watch, boolean isShared) {
+    watches.expect(local, watch);
     logHasGrown = true;
     hadShared |= isShared;
     // A step that is under way may arm the watch at an earlier version.
-    boolean isAwaited = !local.is(LocalSubscription.State.IDLE) || !isIdle();
-    if (isAwaited) {
-      offer(change);
-    }
-    return isAwaited;
+    return !local.is(LocalSubscription.State.IDLE) || !isIdle();
   }
 
   @Override
   public void offer(Change change) {
     client.noteBusy();
-    if (!leavesInLog(change)) {
+    if (!leavesInLog(change.zxid(), change.zxid(), 0)) {
       watches.offer(change);
     }
   }
 
-  /** The feeds have offered all through the version. Tells how many changes it has given out. */
+  /**
+   * Takes a log's changes from the position on, which the feeds have brought by the version. Tells
+   * whether it will come to them without being {@linkplain #tellThrough told}.
+   */
+  boolean offerShared(LocalSubscription local, SharedChanges.Log log, long position, long version) {
+    client.noteBusy();
+    long unread = local.log == null ? position : local.position + 1;
+    if (isResuming()
+        && leavesInLog(
+            log.get(unread).zxid(), log.get(log.end() - 1).zxid(), log.bytesFrom(unread))) {
+      local.leaveLog();
+    } else {
+      watches.offer(local, log, position);
+    }
+    if (behind != null) {
+      offeredThrough = Math.max(offeredThrough, version);
+    }
+    return behind != null;
+  }
+
+  /** The feeds have offered all through the version. */
   @Override
-  public int tellThrough(long version) {
-    int waiting = watches.undeliveredCount();
+  public void tellThrough(long version) {
     offeredThrough = Math.max(offeredThrough, version);
     client.wake();
-    return waiting - watches.undeliveredCount();
   }
 
   @Override
@@ -478,6 +599,7 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
   /** The connection has ended. */
   public void close() {
     watches.close();
+    leaveLine();
     if (garbage.retention.hasSentOn()) {
       // Its events stay until the first round of its next connection.
       context.loop().schedule(Duration.ofNanos(2 * identity.timeoutNanos()), () -> share.keep(0));

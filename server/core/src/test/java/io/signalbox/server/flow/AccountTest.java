@@ -304,6 +304,7 @@ class AccountTest {
 
   private final class Writer extends Account {
     private boolean isAnswered;
+    private Duration patience = ofSeconds(60);
 
     Writer() {
       this(AccountTest.this.accounts);
@@ -327,11 +328,16 @@ class AccountTest {
       return ofNanos(loop.nowNanos() - sentNanos);
     }
 
+    @Override
+    public long deadlineNanos() {
+      return loop.nowNanos() + patience.toNanos();
+    }
+
     private void write(int calls, Runnable done) {
       if (tryWrite(calls, calls * nodesACall, calls * CALL_BYTES)) {
         commit(calls, done);
       } else {
-        awaitWrite(calls, calls * nodesACall, calls * CALL_BYTES, () -> commit(calls, done));
+        awaitWrite(calls, calls * nodesACall, calls * CALL_BYTES, count -> commit(count, done));
       }
     }
 

@@ -46,6 +46,11 @@ class SmallHeapTest {
   private Account newAccount() {
     return new Account(accounts) {
       @Override
+      public long deadlineNanos() {
+        return Long.MAX_VALUE;
+      }
+
+      @Override
       protected void evict() {}
 
       @Override

@@ -112,6 +112,14 @@ class ReadsTest {
     }
 
     @Override
+    public void keepFirst(int count) {}
+
+    @Override
+    public long deadlineNanos() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
     protected void evict() {}
 
     @Override

@@ -1,0 +1,129 @@
+package io.signalbox.server.watch;
+
+import io.signalbox.runtime.Link;
+import io.signalbox.runtime.Loop;
+import io.signalbox.server.flow.Accounts;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where those of one loop's sessions that have more than a few events waiting take turns, for a
+ * <i>slice</i> of them each. Together they get about as much of the loop as all its other work, and
+ * its sockets and timers come between their turns. Sizes are the changes' weights.
+ */
+final class BacklogLine {
+  /** What a session may be told without a turn, and the least slice: some sixty events. */
+  static final int FEW_BYTES = 8 << 10;
+
+  /** Well under what a link takes before it ceases to be writable. */
+  private static final int MAX_SLICE_BYTES = 96 << 10;
+
+  /** Slices shrink so that all have had one after so much, which takes a quarter of a second. */
+  private static final long MAX_ROUND_BYTES = 128 << 20;
+
+  /** About what it takes to tell a byte. */
+  private static final long NANOS_A_BYTE = 2;
+
+  /** So a task takes from 1 to 16 ms. */
+  private static final long MIN_TASK_BYTES = 512 << 10;
+
+  private static final long MAX_TASK_BYTES = 8 << 20;
+
+  private final Loop loop;
+  private final long roundBytes;
+  private final Queue<Place> waiting = new ArrayDeque<>();
+  private final Runnable giveTurns = this::giveTurns;
+  private int places;
+  private boolean isScheduled;
+  private long yieldedNanos;
+
+  BacklogLine(Loop loop, Accounts accounts) {
+    this.loop = loop;
+    // Each slow client's link holds up to two shares of this.
+    this.roundBytes =
+        Math.min(MAX_ROUND_BYTES, (accounts.limitBytes() - accounts.maxSharedBytes()) / 2);
+  }
+
+  private void schedule() {
+    isScheduled = true;
+    yieldedNanos = loop.nowNanos();
+    loop.executeNextTurn(giveTurns);
+  }
+
+  private void giveTurns() {
+    long othersBytes = (loop.nowNanos() - yieldedNanos) / NANOS_A_BYTE;
+    long leftBytes = Math.clamp(othersBytes, MIN_TASK_BYTES, MAX_TASK_BYTES);
+    while (leftBytes > 0 && waiting.poll() instanceof Place place) {
+      int share = Math.clamp(roundBytes / Math.max(1, places), FEW_BYTES, Link.MAX_UNSENT_BYTES);
+      leftBytes -= Math.min(share, MAX_SLICE_BYTES);
+      place.takeTurn(share);
+    }
+    isScheduled = false;
+    if (!waiting.isEmpty()) {
+      schedule();
+    }
+  }
+
+  /** A session's, from when it falls behind until it has caught up. */
+  final class Place {
+    private final WatchClient client;
+
+    /** Answers calls, if that waits for the events ahead of their replies. */
+    @Nullable Runnable replies;
+
+    /** Zero, but during its turn. */
+    private int sliceBytes;
+
+    private boolean isWaiting;
+    private boolean isLimited;
+    private boolean hasLeft;
+
+    Place(WatchClient client) {
+      this.client = client;
+      places++;
+    }
+
+    /** Has its client woken in its turn, or else once its link has room to wait for another. */
+    void awaitTurn() {
+      if (!isWaiting) {
+        isWaiting = true;
+        waiting.add(this);
+        if (!isScheduled) {
+          schedule();
+        }
+      }
+    }
+
+    /** Its link may hold so much already. */
+    private void takeTurn(int bytes) {
+      isWaiting = false;
+      if (bytes < Link.MAX_UNSENT_BYTES && !isLimited && !hasLeft) {
+        // Megabytes for each of so many would use up the kernel's memory for all sockets.
+        isLimited = true;
+        client.limitKernelBuffer(bytes);
+      }
+      if (!hasLeft && client.hasSentAllBut(bytes)) {
+        sliceBytes = Math.min(bytes, MAX_SLICE_BYTES);
+        client.wake();
+        sliceBytes = 0;
+      }
+    }
+
+    boolean hasSlice() {
+      return sliceBytes > 0;
+    }
+
+    /** Gives its size, once, or else zero. */
+    int takeSlice() {
+      int bytes = sliceBytes;
+      sliceBytes = 0;
+      return bytes;
+    }
+
+    void leave() {
+      hasLeft = true;
+      places--;
+    }
+  }
+}

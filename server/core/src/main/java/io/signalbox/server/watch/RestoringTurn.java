@@ -1,0 +1,64 @@
+package io.signalbox.server.watch;
+
+import io.signalbox.server.flow.Lane;
+import io.signalbox.server.flow.Scheduler;
+import io.signalbox.server.flow.Turn;
+import io.signalbox.server.txn.StoreContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's turn in {@link Lane#RESTORING}. Sessions that have yet to restore their watches
+ * have one share of that lane, and replays have another.
+ */
+public final class RestoringTurn {
+  private final StoreContext context;
+  private @Nullable Turn turn;
+
+  public RestoringTurn(StoreContext context) {
+    this.context = context;
+  }
+
+  /** Asks for room for a page of subscriptions, and tells whether the lane has that now. */
+  public boolean awaitToRestore(Runnable start) {
+    return await("restores", pageRows(), start).isInShare();
+  }
+
+  /** Runs the task at once if it has a turn, or the last page has had only a few rows. */
+  public void awaitToReplay(int lastRows, Runnable start) {
+    if (turn != null || lastRows <= Lane.ROWS_A_PIECE) {
+      start.run();
+    } else {
+      var _ = await("replays", lastRows, start);
+    }
+  }
+
+  private Turn await(String share, int rows, Runnable start) {
+    turn = context.scheduler().await(Lane.RESTORING, share, 0, bytesOf(rows), _ -> start.run());
+    return turn;
+  }
+
+  /** The session has turned out to have so many subscriptions. */
+  public void resize(int rows) {
+    if (turn != null) {
+      turn.resize(bytesOf(rows));
+    }
+  }
+
+  public void end() {
+    if (turn != null) {
+      turn.end();
+      turn = null;
+    }
+  }
+
+  private int pageRows() {
+    return context.settings().tuning().catchUpRows();
+  }
+
+  /** It works on a page at a time. */
+  private long bytesOf(int rows) {
+    Scheduler scheduler = context.scheduler();
+    int pieces = Math.ceilDiv(Math.min(rows, pageRows()), Lane.ROWS_A_PIECE);
+    return Lane.RESTORING.bytesOf(pieces, context.commitTime(), scheduler.budgetBytes());
+  }
+}
