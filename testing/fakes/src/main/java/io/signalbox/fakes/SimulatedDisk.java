@@ -6,8 +6,12 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 
 /**
  * A disk in memory that keeps no more than {@link Disk} promises. It outlives the simulated
@@ -28,6 +32,7 @@ public final class SimulatedDisk implements Disk {
   private long earlierNote;
   private Runnable onSync = () -> {};
   private Runnable awaitDurability = () -> {};
+  private Consumer<Contents> awaitFile = _ -> {};
 
   public SimulatedDisk(RandomGenerator random) {
     this.random = random;
@@ -114,6 +119,29 @@ public final class SimulatedDisk implements Disk {
     awaitDurability = () -> simulation.block(time);
   }
 
+  /**
+   * For so long, each sync, renaming or deletion of a file with such a name blocks its caller until
+   * that time is over. The other files go on.
+   */
+  public void hang(Simulation simulation, String namePattern, Duration time) {
+    long endNanos = simulation.nowNanos() + time.toNanos();
+    Predicate<String> hangs = Pattern.compile(namePattern).asMatchPredicate();
+    awaitFile =
+        file -> {
+          long leftNanos = endNanos - simulation.taskNanos();
+          if (leftNanos > 0
+              && files.entrySet().stream()
+                  .anyMatch(it -> it.getValue() == file && hangs.test(it.getKey()))) {
+            simulation.block(Duration.ofNanos(leftNanos));
+          }
+        };
+  }
+
+  /** Whether there is such a file, and it has been appended to since it was last closed. */
+  public boolean isBeingWritten(String name) {
+    return files.get(name) instanceof Contents contents && contents.beingWritten;
+  }
+
   public long usedBytes() {
     return files.values().stream().mapToLong(contents -> contents.size).sum();
   }
@@ -163,6 +191,7 @@ public final class SimulatedDisk implements Disk {
     change();
     awaitDurability.run();
     Contents contents = contents(from);
+    awaitFile.accept(contents);
     contents.named = true;
     files.remove(from);
     files.put(to, contents);
@@ -181,6 +210,7 @@ public final class SimulatedDisk implements Disk {
   public void delete(String name) {
     change();
     awaitDurability.run();
+    Optional.ofNullable(files.get(name)).ifPresent(awaitFile);
     files.remove(name);
   }
 
@@ -224,16 +254,21 @@ public final class SimulatedDisk implements Disk {
     int losePower() {
       int lostBytes = size - random.nextInt(syncedSize, size + 1);
       size -= lostBytes;
+      revert(size, size + lostBytes);
       boolean scrambled = random.nextBoolean();
       for (int start = syncedSize; scrambled && start < size; start += SECTOR_BYTES) {
         if (random.nextInt(4) == 0) {
           byte junk = (byte) (random.nextBoolean() ? 0 : random.nextInt());
           Arrays.fill(bytes, start, Math.min(size, start + SECTOR_BYTES), junk);
+          if (junk == 0) {
+            revert(start, Math.min(size, start + SECTOR_BYTES));
+          }
         }
       }
       if (beingWritten && random.nextBoolean()) {
         int paddedSize = size + random.nextInt(MAX_PADDING_BYTES);
-        bytes = Arrays.copyOf(Arrays.copyOf(bytes, size), paddedSize);
+        bytes = Arrays.copyOf(bytes, Math.max(rewoundSize, paddedSize));
+        Arrays.fill(bytes, size, paddedSize, (byte) 0);
         size = paddedSize;
       }
       int uncovered = Math.max(0, Math.min(rewoundSize, bytes.length) - size);
@@ -309,6 +344,7 @@ public final class SimulatedDisk implements Disk {
     public void sync() {
       change();
       onSync.run();
+      awaitFile.accept(this);
       awaitDurability.run();
       syncedSize = size;
     }
