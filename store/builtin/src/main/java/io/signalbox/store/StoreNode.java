@@ -129,7 +129,8 @@ public final class StoreNode {
     this.loop = newLoop.apply("store-control");
     this.mainLoop = newLoop.apply("store-main");
     this.watchdog = new Watchdog(loop);
-    this.backgroundLoop = newDiskLoop("store-chores");
+    this.backgroundLoop =
+        watchdog.watching(Watchdog.Chore.SMALL_FILES, newLoop.apply("store-chores"));
     // The port may be chosen only by listening, so what arrives meanwhile is held back.
     CompletableFuture<Void> built = new CompletableFuture<>();
     @SuppressWarnings("FutureReturnValueIgnored") // The task runs, and may fail, on the loop.
@@ -218,7 +219,7 @@ public final class StoreNode {
 
   private StoreStatus currentStatus() {
     List<Report> reports = new ArrayList<>(gossip.peers());
-    reports.add(reportToShow());
+    reports.add(withDiskTrouble(reportToShow()));
     return new StoreStatus(
         identity.clusterId(), identity.layout(), settings.seeds(), reports, List.of(), Set.of());
   }
@@ -240,11 +241,12 @@ public final class StoreNode {
     if (isRemoved()) {
       removalListeners.forEach(Runnable::run);
       removalListeners.clear();
+      watchdog.rest();
     } else if (parts.isPresent()) {
       GossipView view = view();
       watchdog.tick(view, identity.node());
       parts.get().order().onView(view);
-      parts.get().data().tick(view);
+      parts.get().data().tick(view, watchdog.hangs(Watchdog.Chore.CHECKPOINTS));
       if (view.isLoading()) {
         force.hold();
       } else if (force.isGiven() && !view.hasOnlyUnorderedData()) {
@@ -310,6 +312,16 @@ public final class StoreNode {
     return report(
         order.withSyncsOfAtLeast(parts.map(it -> it.order().slowSyncMicros()).orElse(0L)),
         data.withSyncsOfAtLeast(parts.map(it -> it.data().slowSyncMicros()).orElse(0L)));
+  }
+
+  /** Peers are not told, since the node still logs, votes and serves. */
+  private Report withDiskTrouble(Report report) {
+    if (!report.obstacle().isEmpty() || order.hangs() || data.hangs()) {
+      return report;
+    }
+    boolean isSlow = parts.filter(it -> it.data().hasSlowCheckpoints()).isPresent();
+    return report.withObstacle(
+        watchdog.hungChore().orElse(isSlow ? "disk too slow for its checkpoints" : ""));
   }
 
   private Report report(Report.Order ofOrder, Report.Data ofData) {
@@ -381,7 +393,7 @@ public final class StoreNode {
     mailboxes.remove(unidentified);
     unidentified.update(Mailbox.Directory.EMPTY);
     gossipMailbox = newMailbox(loop);
-    Loop readLoop = newDiskLoop("store-reads");
+    Loop readLoop = watchdog.watching(Watchdog.Chore.READS, newLoop.apply("store-reads"));
     // Each part calls the other, though neither before it has been started.
     CompletableFuture<OrderNode> built = new CompletableFuture<>();
     DataNode dataNode =
@@ -390,7 +402,7 @@ public final class StoreNode {
             new DataNode.Loops(
                 new WriteAheadLog.Loops(
                     mainLoop, newDiskLoop("store-sync-sections"), readLoop, backgroundLoop),
-                newDiskLoop("store-checkpoints"),
+                watchdog.watching(Watchdog.Chore.CHECKPOINTS, newLoop.apply("store-checkpoints")),
                 IntStream.range(0, settings.shardLoops())
                     .mapToObj(i -> newLoop.apply("store-shard-" + i))
                     .toList()),
@@ -540,7 +552,9 @@ public final class StoreNode {
               }
             }
             gossip.capacityOf(identity.node()).ifPresent(done);
-            done.accept(new Message.Status(gossip.forOperator(reportToShow()), identity.layout()));
+            done.accept(
+                new Message.Status(
+                    withDiskTrouble(gossip.forOperator(reportToShow())), identity.layout()));
           });
     }
 

@@ -57,6 +57,7 @@ public final class SimulatedCluster implements StoreUnderTest {
   private final Map<Integer, StoreNode> nodes = new TreeMap<>();
 
   private final Map<Integer, Long> nanosAStoredByte = new TreeMap<>();
+  private final Map<Integer, Long> takenBytes = new TreeMap<>();
   private final Map<Integer, String> zones = new TreeMap<>();
   private final Bottleneck bottleneck;
   private final Map<Route, Long> stuckThrough = new HashMap<>();
@@ -162,8 +163,20 @@ public final class SimulatedCluster implements StoreUnderTest {
     nanosAStoredByte.put(node, 1_000_000_000 / bytesASecond);
   }
 
+  /** The most memory that the node's process has had for its data. */
+  long takenBytes(int node) {
+    return takenBytes.getOrDefault(node, 0L);
+  }
+
   private HeapMemory memoryOf(int node) {
+    takenBytes.remove(node);
     return new HeapMemory() {
+      @Override
+      public long newRegion() {
+        takenBytes.merge(node, (long) regionBytes(), Long::sum);
+        return super.newRegion();
+      }
+
       @Override
       public void put(long address, byte[] source, int offset, int length) {
         super.put(address, source, offset, length);

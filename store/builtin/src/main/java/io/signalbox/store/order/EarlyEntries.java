@@ -21,8 +21,11 @@ final class EarlyEntries {
   /** While the log is being recovered, the sections that each has yet to be shown to have. */
   private final TreeMap<Long, List<SectionId>> unchecked = new TreeMap<>();
 
+  /** The entries through this round have let go of their sections. */
+  private long releasedRound;
+
   private static final class Early {
-    final List<Section> sections;
+    List<Section> sections;
 
     /** So many records of the log of sections have them all. */
     final long sectionCount;
@@ -42,7 +45,7 @@ final class EarlyEntries {
     byRound.put(round, new Early(logged.stream().map(it -> it.section()).toList(), count));
   }
 
-  /** Empty unless the entry is early. */
+  /** Empty unless the entry is early, and has yet to commit. */
   List<Section> sectionsOf(long round) {
     return byRound.get(round) instanceof Early early ? early.sections : List.of();
   }
@@ -59,9 +62,21 @@ final class EarlyEntries {
 
   /** The order log's record of this number says that the round has committed. */
   void onCommitWritten(long round, long count) {
-    for (Early early : byRound.headMap(round, true).values()) {
-      early.commitCount = Math.min(early.commitCount, count);
+    for (Early early : byRound.headMap(round, true).descendingMap().values()) {
+      if (early.commitCount <= count) {
+        return;
+      }
+      early.commitCount = count;
     }
+  }
+
+  /** No follower is sent their sections any more, and the record of the commit may never sync. */
+  void onCommitted(long round) {
+    byRound
+        .subMap(releasedRound, false, round, true)
+        .values()
+        .forEach(it -> it.sections = List.of());
+    releasedRound = round;
   }
 
   void onSynced(long count) {

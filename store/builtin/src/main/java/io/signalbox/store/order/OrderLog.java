@@ -402,6 +402,7 @@ final class OrderLog {
     if (round > commitRound) {
       entries.layoutAfter(round).requireKnownFormat();
       commitRound = round;
+      early.onCommitted(round);
     }
   }
 

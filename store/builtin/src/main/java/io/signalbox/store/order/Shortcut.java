@@ -104,7 +104,7 @@ final class Shortcut {
             && replicas.size() > 1
             && log.committedLayout().format() >= Release.FORMAT_0_6
             && haveRoom
-            && replicas.stream().noneMatch(it -> view.isSilent(it) || view.data(it).cannotLog());
+            && replicas.stream().noneMatch(it -> view.isSilent(it) || view.hasStuckDisk(it));
   }
 
   void tick() {

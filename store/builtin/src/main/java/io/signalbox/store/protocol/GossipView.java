@@ -157,7 +157,8 @@ public record GossipView(
     return !hasStuckDisk(node) && !isBehind(node);
   }
 
-  private boolean hasStuckDisk(int node) {
+  /** Whether one of the node's two logs takes nothing. */
+  public boolean hasStuckDisk(int node) {
     return order(node).hangs() || data(node).cannotLog();
   }
 

@@ -213,6 +213,17 @@ final class Applier {
     lookahead.restart(handedOn());
   }
 
+  /** Drops the writes that wait for a copy, which then has to be made again. */
+  void giveUpCopy() {
+    for (int partition : localPartitions.in(LocalPartitions.State.COPYING).toArray()) {
+      LOG.warn(
+          "Giving up the copy of partition {}, since the writes that wait for it fill the memory",
+          partition);
+      giveUp(partition);
+      replan();
+    }
+  }
+
   /** Lets it pass over the sections that it is now waiting for, if only lost peers have them. */
   void force(Set<Integer> lost) {
     forced = true;

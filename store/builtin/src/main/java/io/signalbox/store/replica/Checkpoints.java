@@ -101,6 +101,9 @@ final class Checkpoints {
   private long lastOrderWeight;
   private double bytesPerTick;
 
+  /** How many checkpoints in a row have been given up. Other loops read it. */
+  private volatile int failures;
+
   /** The files' loop reads it. */
   private volatile long bytesPerSecond;
 
@@ -137,6 +140,9 @@ final class Checkpoints {
     setPace(newView);
     scrubber.tick();
     copy.ifPresent(it -> it.tick(newView));
+    if (room.keepsTooMuch()) {
+      freeMemory();
+    }
     ticksSinceDue++;
     mostDataBytesSinceDue = Math.max(mostDataBytesSinceDue, dataBytes());
     boolean isDue =
@@ -163,6 +169,19 @@ final class Checkpoints {
 
   void onPiece(Message.Piece piece) {
     copy.ifPresent(it -> it.onPiece(piece));
+  }
+
+  /** Whether a checkpoint has had to be given up even at full speed. Any loop may ask. */
+  boolean isTooSlow() {
+    return failures > 1;
+  }
+
+  private void freeMemory() {
+    if (shards.missedBytes() > shards.pinnedBytes()) {
+      applier.giveUpCopy();
+    } else {
+      shards.giveUpOldestReader();
+    }
   }
 
   /**
@@ -418,18 +437,43 @@ final class Checkpoints {
         .loopOf(partition)
         .execute(
             () -> {
+              if (source.isClosed()) {
+                files.execute(() -> discard(partition, tempFile));
+                return;
+              }
               ByteBuffer block = source.next(blocks);
               files.execute(
                   () -> {
                     if (block.hasRemaining()) {
                       files.schedule(
-                          Duration.ofSeconds(block.remaining()).dividedBy(bytesPerSecond),
-                          () -> writeNextBlock(partition, source, tempFile));
+                          restAfter(block), () -> writeNextBlock(partition, source, tempFile));
                       tempFile.add(block, bytesForASync());
                     } else {
                       publish(partition, source, tempFile);
                     }
                   });
+            });
+  }
+
+  /** After one that was given up, the next is written as fast as the disk allows. */
+  private Duration restAfter(ByteBuffer block) {
+    return failures > 0
+        ? Duration.ZERO
+        : Duration.ofSeconds(block.remaining()).dividedBy(bytesPerSecond);
+  }
+
+  private void discard(int partition, BlockFile.TempFile tempFile) {
+    LOG.warn(
+        "Beginning the checkpoint of partition {} again, since its versions filled the memory",
+        partition);
+    tempFile.discard();
+    int count = failures + 1;
+    context
+        .loop()
+        .execute(
+            () -> {
+              failures = count;
+              onDone();
             });
   }
 
@@ -450,6 +494,7 @@ final class Checkpoints {
         .loop()
         .execute(
             () -> {
+              failures = 0;
               onWritten(partition, source.position(), bytes);
               onDone();
             });

@@ -180,7 +180,7 @@ final class MemoryPage extends PackedRows {
     }
     show(start, size, hintOffset);
     if (start == end) {
-      pages.onEmptied(this, round);
+      pages.onEmptied(this, blocks().blockBytes, round);
     }
   }
 

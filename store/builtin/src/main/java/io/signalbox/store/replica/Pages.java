@@ -66,6 +66,11 @@ final class Pages {
   /** How many pages have been emptied since it last tidied, which that must outpace. */
   private long newNotes;
 
+  /** Of all the pages that have ever been emptied: how many, and what they and their notes took. */
+  private long notes;
+
+  private long notedBytes;
+
   Pages(Slabs slabs) {
     this.slabs = slabs;
     this.undoLog = new UndoLog(slabs);
@@ -98,6 +103,12 @@ final class Pages {
       bytes -= partition.size().dataBytes();
     }
     return bytes;
+  }
+
+  /** About how much of that no round from the given one on can see, so that only pins need it. */
+  long pinnedBytes(long aliveRound) {
+    long emptyPages = emptied.bytesThrough(aliveRound) / NOTE_BYTES;
+    return undoLog.tape.bytesThrough(aliveRound) + emptyPages * (notedBytes / Math.max(1, notes));
   }
 
   /** Gives the partition an id, until it is {@linkplain #remove removed}. */
@@ -139,12 +150,14 @@ final class Pages {
     blockBytes += bytes;
   }
 
-  void onEmptied(MemoryPage empty, long round) {
+  void onEmptied(MemoryPage empty, int itsBytes, long round) {
     long note = emptied.append(NOTE_BYTES, round);
     slabs.memory.putLong(note, round);
     slabs.memory.putInt(note + Long.BYTES, empty.owner().id);
     slabs.memory.putInt(note + Long.BYTES + Integer.BYTES, empty.tag());
     newNotes++;
+    notes++;
+    notedBytes += NOTE_BYTES + itsBytes;
   }
 
   /** Frees what no round from the given one on can see, or a good part of it. */

@@ -13,7 +13,8 @@ import java.util.TreeMap;
 
 /**
  * The donor's end of each {@link PartitionCopy}. A peer has one copy at a time, which keeps a round
- * of the partition readable until it ends or the peer goes quiet. It belongs to the data loop.
+ * of the partition readable until it ends, the peer goes quiet, or the node needs the memory. It
+ * belongs to the data loop.
  */
 final class PartitionDonor {
   private static final int BLOCKS_PER_PIECE = 2;
@@ -115,6 +116,10 @@ final class PartitionDonor {
         .loopOf(transfer.partition)
         .execute(
             () -> {
+              if (source.isClosed()) {
+                context.loop().execute(() -> end(node));
+                return;
+              }
               List<ByteBuffer> blocks = new ArrayList<>();
               // The first block is only the file's head.
               int count = BLOCKS_PER_PIECE + (number == 0 ? 1 : 0);

@@ -137,6 +137,11 @@ final class PartitionFile {
     partition.savedBytes = dataBytes;
   }
 
+  /** Before its last block that means that its shard has given it up, and it has no more. */
+  boolean isClosed() {
+    return closed;
+  }
+
   /** Lets the partition forget the round. Harmless if it has been done. */
   void close() {
     if (!closed) {

@@ -38,6 +38,9 @@ final class ReplicaCapacity {
   /** A replica that has lost its data takes it back for as long as it can live with it. */
   private static final double MOST_MEMORY_IN_A_REPAIR = 1.36;
 
+  /** All the memory that there is for data, as a multiple of the mark. */
+  private static final double ALL_MEMORY = 1 / 0.7;
+
   private final Disk disk;
   private final StoreTuning tuning;
   private final long markBytes;
@@ -82,6 +85,15 @@ final class ReplicaCapacity {
   /** Whether the memory holds more than any copy would have been allowed to bring. */
   boolean memoryIsExhausted() {
     return shards.usedBytes() > tuning.maxDataBytes() * MOST_MEMORY_IN_A_REPAIR;
+  }
+
+  /**
+   * Whether checkpoints and copies keep more than half of the memory that the data leave. What they
+   * keep does not count against the mark, since the node can free it by itself.
+   */
+  boolean keepsTooMuch() {
+    double leftBytes = Math.max(0, tuning.maxDataBytes() * ALL_MEMORY - shards.usedBytes());
+    return shards.pinnedBytes() + shards.missedBytes() > leftBytes / 2;
   }
 
   boolean diskIsFull() {

@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,10 @@ final class Shard {
   private final @Nullable Partition[] partitions;
 
   private final Map<Integer, Copy> copies = new TreeMap<>();
+
+  /** The checkpoints and copies that are being read from it, and some that have ended. */
+  private final List<PartitionFile> readers = new ArrayList<>();
+
   private final Pages pages;
   private final Prefetch prefetch;
 
@@ -93,7 +98,7 @@ final class Shard {
   private Position applied = Position.START;
 
   /** Any loop may read it. */
-  private volatile long usedBytes;
+  private volatile Usage usage = Usage.NONE;
 
   private boolean isTidyDue;
 
@@ -102,6 +107,17 @@ final class Shard {
    * the only copy, and need not be beyond repair.
    */
   record Loaded(Map<Integer, Position> files, List<CorruptionException> damage) {}
+
+  /**
+   * What its memory is taken by.
+   *
+   * @param usedBytes the partitions, and the versions that clients can read
+   * @param pinnedBytes older versions, which are kept for checkpoints and for peers' copies
+   * @param missedBytes the writes that wait for a copy to arrive
+   */
+  record Usage(long usedBytes, long pinnedBytes, long missedBytes) {
+    static final Usage NONE = new Usage(0, 0, 0);
+  }
 
   /** Lookups of one frame whose versions have not been reached. */
   private record Waiting(ClientHandle caller, List<Lookup> lookups, long sinceNanos) {}
@@ -160,8 +176,8 @@ final class Shard {
     }
   }
 
-  long usedBytes() {
-    return usedBytes;
+  Usage usage() {
+    return usage;
   }
 
   /** What need not hold up the data loop. */
@@ -172,12 +188,15 @@ final class Shard {
   }
 
   private void tidy() {
-    pages.tidy(Rounds.oldestAlive(applied.round()));
-    long bytes = pages.usedBytes();
+    long aliveRound = Rounds.oldestAlive(applied.round());
+    pages.tidy(aliveRound);
+    long missedBytes = 0;
     for (Copy copy : copies.values()) {
-      bytes += copy.missed.usedBytes();
+      missedBytes += copy.missed.usedBytes();
     }
-    usedBytes = bytes;
+    long bytes = pages.usedBytes();
+    long pinnedBytes = Math.min(bytes, pages.pinnedBytes(aliveRound));
+    usage = new Usage(bytes - pinnedBytes, pinnedBytes, missedBytes);
     if (pages.isFreeing() && !isTidyDue) {
       isTidyDue = true;
       loop.execute(
@@ -280,12 +299,26 @@ final class Shard {
   }
 
   Optional<PartitionFile> snapshot(int number, long leastRound, int blockBytes) {
-    return Optional.ofNullable(partitions[number])
-        .filter(partition -> Math.max(applied.round(), partition.firstRound) >= leastRound)
-        .map(
-            it ->
-                new PartitionFile(
-                    it, it.firstRound > applied.round() ? it.first : applied, blockBytes));
+    Optional<PartitionFile> reader =
+        Optional.ofNullable(partitions[number])
+            .filter(partition -> Math.max(applied.round(), partition.firstRound) >= leastRound)
+            .map(
+                it ->
+                    new PartitionFile(
+                        it, it.firstRound > applied.round() ? it.first : applied, blockBytes));
+    readers.removeIf(PartitionFile::isClosed);
+    reader.ifPresent(readers::add);
+    return reader;
+  }
+
+  /** Closes the reader that keeps the most versions, unless clients can still read those. */
+  void giveUpOldestReader() {
+    readers.removeIf(PartitionFile::isClosed);
+    readers.stream()
+        .filter(it -> it.position().round() < Rounds.oldestAlive(applied.round()))
+        .min(Comparator.comparingLong(it -> it.position().round()))
+        .ifPresent(PartitionFile::close);
+    tidy();
   }
 
   /** Gives the last answers that it has now. All others, and watches, go straight to the caller. */

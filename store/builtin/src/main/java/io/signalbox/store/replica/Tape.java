@@ -12,6 +12,9 @@ final class Tape {
   /** All its slabs but the last. */
   private final ArrayDeque<Reel> full = new ArrayDeque<>();
 
+  /** The last of those, which {@link #bytesThrough} has not counted. */
+  private final ArrayDeque<Reel> recent = new ArrayDeque<>();
+
   /** The room in the last slab, which are both zero if there is none. */
   private long end;
 
@@ -29,6 +32,14 @@ final class Tape {
 
   long usedBytes() {
     return limit == 0 ? 0 : (full.size() + 1L) * slabs.slabBytes - (limit - end) - takenBytes;
+  }
+
+  /** About what it would free if it expired through this round, which never falls. */
+  long bytesThrough(long round) {
+    while (!recent.isEmpty() && recent.element().lastRound <= round) {
+      recent.remove();
+    }
+    return Math.max(0, (long) (full.size() - recent.size()) * slabs.slabBytes - takenBytes);
   }
 
   /** Whether a record of this size would begin at this address. */
@@ -87,6 +98,7 @@ final class Tape {
   private void addSlab() {
     if (limit != 0) {
       full.add(new Reel(limit - slabs.slabBytes, lastRound));
+      recent.add(full.getLast());
     }
     end = slabs.take();
     limit = end + slabs.slabBytes;
@@ -99,6 +111,9 @@ final class Tape {
     if (full.poll() == null) {
       end = 0;
       limit = 0;
+    }
+    if (recent.size() > full.size()) {
+      recent.remove();
     }
   }
 }

@@ -24,7 +24,53 @@ import net.jqwik.api.Property;
 class WriteAheadLogTest {
   @Property(tries = 500, seed = "1")
   void powerLossAtAnyStepKeepsAllThatWasSyncedAndIsNeverTakenForDamage(@ForAll long seed) {
+    losePowerAgainAndAgain(new Rig(seed));
+  }
+
+  @Property(tries = 30, seed = "1")
+  void soItDoesWhileSegmentsEndWithoutTheirSuccessors(@ForAll long seed) {
     Rig rig = new Rig(seed);
+    rig.sparesAreLate = true;
+    losePowerAgainAndAgain(rig);
+  }
+
+  @Example
+  void aSegmentEndsThoughItsSuccessorIsNeverMade() {
+    Rig rig = new Rig(1);
+    rig.reopen();
+    rig.loops.get(3).stall(Duration.ofHours(1));
+
+    rig.appendMegabytes(5);
+
+    assertThat(rig.log.syncedCount()).isEqualTo(rig.log.appendedCount());
+    assertThat(rig.records.keySet()).allMatch(it -> it.offset() < 1 << 20);
+    rig.process.kill();
+    rig.reopen();
+  }
+
+  @Example
+  void oneWhoseSuccessorHangsAsItIsNamedCountsAsHungAndThenGoesOn() {
+    Rig rig = new Rig(1);
+    rig.reopen();
+    rig.appendAndSync();
+    String spare = "test-spare.log.000000000002.draft";
+    rig.process.afterEachStep(
+        _ -> {
+          if (rig.disk.list().contains(spare) && rig.disk.writtenBytes(spare) == Segment.START) {
+            rig.disk.hang(rig.simulation, spare, Duration.ofSeconds(20));
+          }
+        });
+
+    rig.appendMegabytes(3);
+    rig.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(rig.log.syncMicros()).isGreaterThan(5_000_000);
+    assertThat(rig.log.syncedCount()).isLessThan(rig.log.appendedCount());
+
+    rig.simulation.runFor(Duration.ofSeconds(20));
+    assertThat(rig.log.syncedCount()).isEqualTo(rig.log.appendedCount());
+  }
+
+  private static void losePowerAgainAndAgain(Rig rig) {
     for (int life = 0; life < 6; life++) {
       rig.disk.failAfterChanges(rig.random.nextInt(150));
       try {
@@ -147,6 +193,7 @@ class WriteAheadLogTest {
     long deletedThrough;
     long secret;
     boolean usesSecret = true;
+    boolean sparesAreLate;
 
     Rig(long seed) {
       simulation = new Simulation(seed);
@@ -190,6 +237,10 @@ class WriteAheadLogTest {
     }
 
     void step() {
+      if (sparesAreLate && random.nextInt(20) == 0) {
+        loops.get(3).stall(Duration.ofMillis(random.nextInt(60)));
+        append(600_000);
+      }
       switch (random.nextInt(8)) {
         case 0, 1 -> log.sync();
         case 2 -> loops.get(random.nextInt(1, 4)).stall(Duration.ofMillis(random.nextInt(5)));
@@ -209,8 +260,20 @@ class WriteAheadLogTest {
       simulation.runFor(Duration.ofSeconds(1));
     }
 
+    void appendMegabytes(int count) {
+      for (int i = 0; i < 4 * count; i++) {
+        append(256 << 10);
+        log.sync();
+        simulation.runFor(Duration.ofMillis(10));
+      }
+    }
+
     private void append() {
-      byte[] body = new byte[random.nextInt(1, 100)];
+      append(random.nextInt(1, 100));
+    }
+
+    private void append(int bytes) {
+      byte[] body = new byte[bytes];
       random.nextBytes(body);
       records.put(log.append(ByteBuffer.wrap(body)), ByteBuffer.wrap(body));
     }

@@ -176,6 +176,27 @@ final class DiskFaults {
     replicas.forEach(trial::start);
   }
 
+  /** The syncs of one kind of file hang. Half the time the power fails before they end. */
+  static void hangFile(Trial trial) {
+    int node = trial.victim();
+    String names =
+        trial.anyOf(
+            List.of(
+                "order.*",
+                "sections.*",
+                ".*log.*draft",
+                "checkpoint.*|partition.*",
+                "committed.*"));
+    Duration time = trial.between(300, 7000);
+    trial.note("%s of %s hangs for %s", names, host(node), time);
+    trial.cluster.disks[node].hang(trial.simulation, names, time);
+    trial.expectCommitsFor(time.minusMillis(100), NetworkFaults.MAX_GAP);
+    if (trial.random.nextBoolean()) {
+      trial.losePower(node);
+      trial.start(node);
+    }
+  }
+
   /** The node must stop, and the rest go on. It comes back when there is room again. */
   static void fillDisk(Trial trial) {
     int node = trial.victim();

@@ -33,6 +33,7 @@ enum Fault {
   OLD_DISK(Family.DISK, trial -> DiskFaults.forget(trial, true)),
   FOREIGN_NODE(Family.DISK, DiskFaults::bringForeignDisk),
   SLOW_DISKS(Family.DISK, SlowFaults::slowDisks),
+  HUNG_FILE(Family.DISK, DiskFaults::hangFile),
   SLOW_LINKS(Family.NETWORK, SlowFaults::slowLinks),
   SLOW_ELECTION(Family.NETWORK, SlowFaults::slowElection),
   CLIENT_MISSES_A_REPLICA(Family.NETWORK, NetworkFaults::cutClientsFromReplicas),

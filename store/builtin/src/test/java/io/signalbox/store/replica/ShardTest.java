@@ -90,10 +90,10 @@ class ShardTest {
   }
 
   @Test
-  void theWritesThatACopyMissesCountAsDataAndAreAppliedInTheirOrder() {
+  void theWritesThatACopyMissesAreCountedAndAreAppliedInTheirOrder() {
     shard.awaitCopy(0);
     long written = write(100);
-    assertThat(shard.usedBytes()).isBetween(written, written + written / 10);
+    assertThat(shard.usage().missedBytes()).isBetween(written, written + written / 10);
 
     installEmptyCopy();
 
@@ -107,7 +107,7 @@ class ShardTest {
 
     shard.drop(0);
 
-    assertThat(shard.usedBytes()).isZero();
+    assertThat(shard.usage()).isEqualTo(Shard.Usage.NONE);
   }
 
   @Test
