@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that is behind gets what it lacks, and no more, however badly it hears its peers. */
 class CatchingUpTest {
@@ -182,9 +181,6 @@ class CatchingUpTest {
 
   /** The order log carries the small writes, and not the large ones between them. */
   @Test
-  @ExpectedToFail(
-      value = "It is sent the whole order log, and then copies the same data",
-      withExceptions = AssertionError.class)
   void anEmptyNodeIsSentAQuietStoresDataOnlyOnce() {
     int dataBytes = 0;
     int bytesPerSecond = 500_000;
@@ -204,6 +200,7 @@ class CatchingUpTest {
     story.cluster.start(empty);
     story.letPass((int) (3000L * dataBytes / bytesPerSecond));
 
+    assertThat(story.status().describe(empty)).isEqualTo("serving");
     assertThat(story.cluster.bottleneck().carriedBytes()).isLessThan(dataBytes * 5L / 4);
   }
 

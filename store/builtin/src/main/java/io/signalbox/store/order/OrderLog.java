@@ -452,6 +452,18 @@ final class OrderLog {
     }
   }
 
+  /** The last committed entry through one round, up to which no count is from after another. */
+  Position lastDispensable(long round, long countRound) {
+    long last = entries.base().round();
+    for (End end : segmentEnds.values()) {
+      if (end.countRound > countRound) {
+        break;
+      }
+      last = Math.max(last, Math.min(end.round, Math.min(round, commitRound)));
+    }
+    return entries.positionAt(last);
+  }
+
   /** An entry that was replaced may have had a round that the log will never reach again. */
   private void capSegmentEnds(long round) {
     segmentEnds.replaceAll((_, end) -> end.atMost(round));

@@ -2,6 +2,7 @@ package io.signalbox.store.order;
 
 import io.signalbox.store.protocol.Entry;
 import io.signalbox.store.protocol.EntryList;
+import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.OrderMessage;
 import io.signalbox.store.protocol.Position;
@@ -40,6 +41,12 @@ final class Replication {
   private long ticks;
   private boolean isWithholding;
 
+  /** The node had no log that it could go on from, and has yet to catch up with this one. */
+  private boolean isNewcomer;
+
+  /** Such a node's log is to begin here, if that is later than this one does. */
+  private Position newcomersBase = Position.START;
+
   Replication(
       NodeContext context, OrderLog log, Consensus consensus, int node, Runnable onCarried) {
     this.consensus = consensus;
@@ -74,8 +81,28 @@ final class Replication {
       refusedRound = log.last().round();
       answeredRound = answer.round();
       sentRound = answer.round();
-      if (sentRound < log.entries().base().round()) {
+      isNewcomer |= sentRound == 0 || sentRound < log.entries().base().round();
+      if (sentRound < base().round()) {
         send(List.of(), true);
+      }
+    }
+  }
+
+  /**
+   * Lets a newcomer's log begin where this one would, if it were not kept for slower replicas.
+   * Entries may carry their sections, which a node that copies its partitions would get twice.
+   */
+  void spare(GossipView view, long countRound) {
+    List<Long> fileRounds = view.data(node).fileRounds();
+    if (isNewcomer && !fileRounds.isEmpty()) {
+      // A node that has lost only its log keeps the use of its checkpoints.
+      long round =
+          fileRounds.stream()
+              .filter(it -> it >= Math.max(1, log.entries().base().round()))
+              .reduce(view.checkpointedByMajority(), Math::min);
+      Position base = log.lastDispensable(round, countRound);
+      if (log.entries().weight(sentRound, base.round()) > context.tuning().orderSegmentBytes()) {
+        newcomersBase = base;
       }
     }
   }
@@ -91,7 +118,7 @@ final class Replication {
     isWithholding = false;
     EntryList entries = log.entries();
     while (sentRound < log.last().round()
-        && sentRound >= entries.base().round()
+        && sentRound >= base().round()
         && entries.weight(answeredRound, sentRound) < MAX_UNANSWERED_BYTES
         && context.sender().isWritable(node)) {
       long plainRound = log.early().lastPlainRound(Math.max(sentRound, log.commitRound()));
@@ -104,6 +131,15 @@ final class Replication {
         return;
       }
     }
+    if (isNewcomer && sentRound == log.last().round()) {
+      isNewcomer = false;
+      newcomersBase = Position.START;
+    }
+  }
+
+  private Position base() {
+    Position own = log.entries().base();
+    return newcomersBase.round() > own.round() ? newcomersBase : own;
   }
 
   /** Tells whether the node may have the entry yet. */
@@ -131,7 +167,7 @@ final class Replication {
 
   private void send(List<Entry> next, boolean wantsAnswer) {
     EntryList entries = log.entries();
-    Position base = entries.base();
+    Position base = base();
     context
         .sender()
         .send(

@@ -323,8 +323,7 @@ public record GossipView(
     return !report.order().equals(Report.Order.NONE)
         && report.order().lastRound() == 0
         && report.data().logBytes() == 0
-        && report.data().fileRounds().stream().allMatch(round -> round == 0)
-        && !report.data().fileRounds().isEmpty();
+        && report.data().hasNoCheckpoint();
   }
 
   /** Compares the voter with the slowest among so many of the quickest. */

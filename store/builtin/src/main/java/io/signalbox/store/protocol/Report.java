@@ -172,6 +172,11 @@ public record Report(
           : Math.max(appliedRound, loadedRounds.get(partition));
     }
 
+    /** Whether it has looked at its disk, and found none. */
+    public boolean hasNoCheckpoint() {
+      return !fileRounds.isEmpty() && fileRounds.stream().allMatch(round -> round == 0);
+    }
+
     public long fileRound(int partition) {
       return partition < fileRounds.size() ? fileRounds.get(partition) : 0;
     }

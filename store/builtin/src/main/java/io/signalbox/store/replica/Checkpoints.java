@@ -57,6 +57,9 @@ final class Checkpoints {
 
   private static final int LIGHT_LOAD_FACTOR = 8;
 
+  /** A checkpoint is worth writing if it spares a newcomer one byte for so many of the data. */
+  private static final int DATA_PER_SPARED_BYTE = 8;
+
   private static final long MAX_AGE_TICKS = StoreTuning.MAX_FILE_AGE.dividedBy(NodeContext.TICK);
 
   /** With much data that takes longer, so that age alone costs the disk only 1 MB a second. */
@@ -90,6 +93,9 @@ final class Checkpoints {
 
   /** A file from before this round is to be written again. */
   private long dueRound;
+
+  /** What was applied when a node with an empty disk was first seen to lack much, or else zero. */
+  private long newcomerRound;
 
   private long ticksSinceDue;
   private long sectionWeightWhenDue;
@@ -144,6 +150,7 @@ final class Checkpoints {
       freeMemory();
     }
     ticksSinceDue++;
+    noteNewcomer(newView);
     mostDataBytesSinceDue = Math.max(mostDataBytesSinceDue, dataBytes());
     boolean isDue =
         sections.appendedWeight() >= dueSectionWeight
@@ -237,10 +244,27 @@ final class Checkpoints {
             || ticksSinceDue
                 >= Math.max(MAX_AGE_TICKS, dataBytes / AGED_BYTES_PER_TICK) * dueFactor / 2;
     // A force may yet have to take the store back to where that replica set was.
-    return (isOld && !heard.lacksAReplicaSet())
+    return ((isOld || isWorthSparing(dueRound, newcomerRound)) && !heard.lacksAReplicaSet())
         || (room.isTight() && logged >= room.tightLogBytes())
         || (room.diskIsFull() && mostDataBytesSinceDue - dataBytes >= room.worthFreeingBytes())
         || (room.isExhausted() && logged > 0);
+  }
+
+  /** A newcomer need not be sent the order log from before its peers' checkpoints. */
+  private void noteNewcomer(GossipView heard) {
+    long applied = applier.applied().round();
+    boolean hasNewcomer =
+        heard.reports().values().stream()
+            .anyMatch(
+                it ->
+                    it.data().hasNoCheckpoint() && isWorthSparing(it.order().lastRound(), applied));
+    newcomerRound = !hasNewcomer ? 0 : newcomerRound == 0 ? applied : newcomerRound;
+  }
+
+  private boolean isWorthSparing(long afterRound, long throughRound) {
+    long bytes = log.weight(afterRound, throughRound);
+    return bytes > 2 * context.tuning().orderSegmentBytes()
+        && bytes > dataBytes() / DATA_PER_SPARED_BYTE;
   }
 
   private long dataBytes() {
