@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -209,6 +210,46 @@ class DamagedDiskTest {
     story.cluster.restart();
     story.awaitCaughtUp();
     story.assertNothingLost();
+  }
+
+  /** The segments are so large that the damage is in those that are still being written. */
+  @ParameterizedTest
+  @CsvSource({"1, order", "1, sections", "3, order", "3, sections"})
+  void aLogThatIsDamagedOnEveryNodeIsReplacedByACheckpoint(int nodes, String log) {
+    for (int segmentBytes : List.of(4 << 10, 16 << 20)) {
+      Story story =
+          new Story(
+              nodes,
+              new StoreTuning(12, 1 << 10, segmentBytes, 1L << 40, 1 << 30, 0, 512, 1L << 40, 0));
+      story.write(200);
+      story.letPass(2000);
+      for (int node = 0; node < nodes; node++) {
+        story.cluster.disks[node].flipBit(log + ".log.000000000001", 40);
+      }
+      story.letPass(30_000);
+      story.write(10);
+
+      story.cluster.crash();
+      story.cluster.restart();
+      story.awaitCaughtUp();
+      story.assertNothingLost();
+    }
+  }
+
+  @Test
+  void soundLogsCallForNoCheckpoint() {
+    Story story = new Story(3, Story.NO_CHECKPOINTS);
+    for (int second = 0; second < 90; second++) {
+      story.write(2);
+      story.letPass(1000);
+      if (second == 20) {
+        story.cluster.crash();
+        story.cluster.restart();
+        story.awaitCaughtUp();
+      }
+    }
+
+    assertThat(story.view().reports().values()).allMatch(it -> it.data().hasNoCheckpoint());
   }
 
   @Test

@@ -247,6 +247,16 @@ final class OrderLog {
     }
   }
 
+  /** See {@link WriteAheadLog#scrub}. Tells its {@link WriteAheadLog#damagedSegment}. */
+  long scrub() {
+    wal.scrub();
+    return wal.damagedSegment();
+  }
+
+  boolean isDamaged() {
+    return wal.isDamaged();
+  }
+
   /** Nobody else may change them. */
   EntryList entries() {
     return entries;

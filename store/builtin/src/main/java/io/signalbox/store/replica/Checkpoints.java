@@ -60,6 +60,9 @@ final class Checkpoints {
   /** A checkpoint is worth writing if it spares a newcomer one byte for so many of the data. */
   private static final int DATA_PER_SPARED_BYTE = 8;
 
+  /** A damaged segment can go only once none of its sections may still be ordered. */
+  private static final long REPAIR_DELAY_TICKS = Duration.ofSeconds(15).dividedBy(NodeContext.TICK);
+
   private static final long MAX_AGE_TICKS = StoreTuning.MAX_FILE_AGE.dividedBy(NodeContext.TICK);
 
   /** With much data that takes longer, so that age alone costs the disk only 1 MB a second. */
@@ -96,6 +99,11 @@ final class Checkpoints {
 
   /** What was applied when a node with an empty disk was first seen to lack much, or else zero. */
   private long newcomerRound;
+
+  private long logDamage;
+
+  /** Since damage was last found in a log, or negative if a checkpoint has come due for that. */
+  private long ticksSinceDamage = -1;
 
   private long ticksSinceDue;
   private long sectionWeightWhenDue;
@@ -178,6 +186,16 @@ final class Checkpoints {
     copy.ifPresent(it -> it.onPiece(piece));
   }
 
+  /** Comes with each tick. The number rises with each damage that is found in a log. */
+  void noteLogDamage(long number) {
+    if (number > logDamage) {
+      logDamage = number;
+      ticksSinceDamage = 0;
+    } else if (ticksSinceDamage >= 0) {
+      ticksSinceDamage++;
+    }
+  }
+
   /** Whether a checkpoint has had to be given up even at full speed. Any loop may ask. */
   boolean isTooSlow() {
     return failures > 1;
@@ -222,6 +240,7 @@ final class Checkpoints {
   private void scheduleNext() {
     long interval = Math.max(LongStream.of(fileBytes).sum(), context.tuning().checkpointBytes());
     ticksSinceDue = 0;
+    ticksSinceDamage = ticksSinceDamage >= REPAIR_DELAY_TICKS ? -1 : ticksSinceDamage;
     mostDataBytesSinceDue = dataBytes();
     sectionWeightWhenDue = sections.appendedWeight();
     orderWeightWhenDue = applier.appliedWeight();
@@ -244,7 +263,10 @@ final class Checkpoints {
             || ticksSinceDue
                 >= Math.max(MAX_AGE_TICKS, dataBytes / AGED_BYTES_PER_TICK) * dueFactor / 2;
     // A force may yet have to take the store back to where that replica set was.
-    return ((isOld || isWorthSparing(dueRound, newcomerRound)) && !heard.lacksAReplicaSet())
+    return ((isOld
+                || ticksSinceDamage >= REPAIR_DELAY_TICKS
+                || isWorthSparing(dueRound, newcomerRound))
+            && !heard.lacksAReplicaSet())
         || (room.isTight() && logged >= room.tightLogBytes())
         || (room.diskIsFull() && mostDataBytesSinceDue - dataBytes >= room.worthFreeingBytes())
         || (room.isExhausted() && logged > 0);

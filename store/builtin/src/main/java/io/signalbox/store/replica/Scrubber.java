@@ -7,6 +7,7 @@ import io.signalbox.store.protocol.NodeContext;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,32 +57,44 @@ final class Scrubber {
     if (!hasFile.test(partition)) {
       return false;
     }
+    Consumer<OptionalLong> finish =
+        bytes ->
+            context
+                .loop()
+                .execute(
+                    () -> {
+                      damaged.set(partition, bytes.isEmpty());
+                      restTicks = Math.max(MIN_REST_TICKS, bytes.orElse(0) / BYTES_PER_TICK);
+                      done.run();
+                    });
     files.execute(
         () -> {
-          OptionalLong bytes = soundBytes(partition);
-          context
-              .loop()
-              .execute(
-                  () -> {
-                    damaged.set(partition, bytes.isEmpty());
-                    restTicks = Math.max(MIN_REST_TICKS, bytes.orElse(0) / BYTES_PER_TICK);
-                    done.run();
-                  });
+          try {
+            readOn(new BlockFile.Reader(context.disk(), PartitionFile.name(partition)), 0, finish);
+          } catch (DiskException damage) {
+            onDamage(damage, finish);
+          }
         });
     return true;
   }
 
-  /** Empty if the file is damaged, or cannot be read. */
-  private OptionalLong soundBytes(int partition) {
-    try (var reader = new BlockFile.Reader(context.disk(), PartitionFile.name(partition))) {
-      long bytes = 0;
-      for (int more = reader.next().remaining(); more > 0; more = reader.next().remaining()) {
-        bytes += more;
+  /** A block at a time. It tells the file's size, or nothing if that is damaged or unreadable. */
+  private void readOn(BlockFile.Reader reader, long bytes, Consumer<OptionalLong> done) {
+    try {
+      int more = reader.next().remaining();
+      if (more > 0) {
+        files.execute(() -> readOn(reader, bytes + more, done));
+        return;
       }
-      return OptionalLong.of(bytes);
+      done.accept(OptionalLong.of(bytes));
     } catch (DiskException damage) {
-      LOG.warn("Writing a checkpoint again, since {}. See to this disk", damage.getMessage());
-      return OptionalLong.empty();
+      onDamage(damage, done);
     }
+    reader.close();
+  }
+
+  private static void onDamage(DiskException damage, Consumer<OptionalLong> done) {
+    LOG.warn("Writing a checkpoint again, since {}. See to this disk", damage.getMessage());
+    done.accept(OptionalLong.empty());
   }
 }
