@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Past a high-water mark the store refuses what grows, and goes on with everything else. */
@@ -198,6 +199,36 @@ class FullStoreTest {
 
     story.cluster.disks[2].setCapacityBytes(Long.MAX_VALUE);
     story.awaitCaughtUp();
+    story.assertNothingLost();
+  }
+
+  /** It has no room to log the deletes. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "60, false"})
+  void orOnceWhatIsLeftFitsOnIt(int kept, boolean restarts) {
+    Story story = new Story(3, SCALED);
+    story.cluster.disks[2].setCapacityBytes(20 << 20);
+    for (int i = 0; i < 300; i++) {
+      assertThat(story.commit(set(i))).isInstanceOf(Outcome.Committed.class);
+      story.letPass(50);
+    }
+    story.write(10);
+    story.letPass(20_000);
+    assertThat(story.status().describe(2)).contains("waiting for room");
+    if (restarts) {
+      story.cluster.losePower(2);
+      story.cluster.start(2);
+    }
+
+    for (int i = kept; i < 300; i++) {
+      story.commit(Transaction.blind(List.of(new Mutation.Clear(bigKey(i)))).asEssential());
+    }
+    overwrite(story, 1000);
+
+    story.awaitCaughtUp();
+    story.cluster.losePower(0);
+    story.letPass(2000);
+    overwrite(story, 10);
     story.assertNothingLost();
   }
 

@@ -172,7 +172,7 @@ public final class SimulatedCluster implements StoreUnderTest {
     takenBytes.remove(node);
     return new HeapMemory() {
       @Override
-      public long newRegion() {
+      public synchronized long newRegion() {
         takenBytes.merge(node, (long) regionBytes(), Long::sum);
         return super.newRegion();
       }

@@ -52,6 +52,17 @@ public record Capacities(Map<Integer, Message.Capacity> byNode) {
 
   /** Whether a node would be well under its mark, were its partitions as these others have them. */
   boolean wouldHaveRoom(Layout layout, int node, IntPredicate isWitness) {
+    return byNode.get(node) instanceof Message.Capacity own
+        && shareByWitnesses(layout, node, isWitness) < MOST_FILL_BY_HEARSAY * own.dataBytes();
+  }
+
+  /** How much more a node that has told its capacity holds than it would then. */
+  long bytesAboveOthers(Layout layout, int node, IntPredicate isWitness) {
+    return share(node, layout::holders, of(byNode.values(), List.of(node)).sizesIn(layout))
+        - shareByWitnesses(layout, node, isWitness);
+  }
+
+  private long shareByWitnesses(Layout layout, int node, IntPredicate isWitness) {
     long[] sizes = sizesIn(layout);
     Capacities witnesses =
         of(byNode.values(), byNode.keySet().stream().filter(isWitness::test).toList());
@@ -60,8 +71,7 @@ public record Capacities(Map<Integer, Message.Capacity> byNode) {
         sizes[partition] = witnesses.sizeOf(partition);
       }
     }
-    return byNode.get(node) instanceof Message.Capacity own
-        && share(node, layout::holders, sizes) < MOST_FILL_BY_HEARSAY * own.dataBytes();
+    return share(node, layout::holders, sizes);
   }
 
   /** Why the node may not be removed, in the operator's words. Empty if it may. */

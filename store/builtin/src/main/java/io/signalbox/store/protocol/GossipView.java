@@ -148,9 +148,21 @@ public record GossipView(
     if (!data(node).memoryIsFull() || (hasStuckDisk(node) && isBehind(node))) {
       return false;
     }
-    return isCurrent(node)
-        || !capacities.wouldHaveRoom(
-            layout, node, it -> isCurrent(it) && data(it).obstacle().isEmpty());
+    return isCurrent(node) || !capacities.wouldHaveRoom(layout, node, this::isWitness);
+  }
+
+  /**
+   * How much less a node would hold with its partitions as the others have them, if it would have
+   * room for those, and otherwise zero.
+   */
+  public long bytesThatCopiesWouldFree(int node) {
+    return capacities.wouldHaveRoom(layout, node, this::isWitness)
+        ? capacities.bytesAboveOthers(layout, node, this::isWitness)
+        : 0;
+  }
+
+  private boolean isWitness(int node) {
+    return isCurrent(node) && data(node).obstacle().isEmpty();
   }
 
   private boolean isCurrent(int node) {

@@ -125,6 +125,11 @@ final class Applier {
     return !loading && applied.round() >= recoveredRound;
   }
 
+  /** Whether it waits for a section of a committed entry. */
+  boolean isBlocked() {
+    return stuckTicks > 0;
+  }
+
   boolean hasPeers() {
     return !isAlone();
   }
@@ -241,6 +246,12 @@ final class Applier {
     blocker.ifPresent(part -> unblock(part, view));
     if (!loading && hasMoreLogThanACopy()) {
       copyWhereBehind(_ -> true, view, "they have more log to replay than data");
+    }
+    // It has no room to log the deletes, but each copy takes the place of a larger checkpoint.
+    if (!loading
+        && room.isExhausted()
+        && view.bytesThatCopiesWouldFree(context.self()) >= room.worthFreeingBytes()) {
+      copyWhereBehind(_ -> true, view, "its disk is full of what has been deleted");
     }
     if (!loading && applied.round() >= view.requiredRound()) {
       // Peers that started together are no measure, and the leader waits for whoever says this.

@@ -277,9 +277,9 @@ final class Checkpoints {
     long applied = applier.applied().round();
     boolean hasNewcomer =
         heard.reports().values().stream()
-            .anyMatch(
-                it ->
-                    it.data().hasNoCheckpoint() && isWorthSparing(it.order().lastRound(), applied));
+            .filter(it -> it.data().hasNoCheckpoint())
+            .map(it -> it.order().lastRound())
+            .anyMatch(round -> heard.periodsBehind(round) > 1 && isWorthSparing(round, applied));
     newcomerRound = !hasNewcomer ? 0 : newcomerRound == 0 ? applied : newcomerRound;
   }
 
@@ -338,9 +338,13 @@ final class Checkpoints {
   }
 
   private boolean hasRoomFor(int partition) {
-    return room.mayCopy(
-        view.orElseThrow().capacities().sizeOf(partition),
-        applier.layout().replicas(partition).contains(context.self()));
+    // From its start a copy needs every section, so it first lets the log pass those that it can.
+    boolean isPassing =
+        !applier.isBlocked() && applier.applied().round() < view.orElseThrow().requiredRound();
+    return !(room.isExhausted() && isPassing)
+        && room.mayCopy(
+            view.orElseThrow().capacities().sizeOf(partition),
+            applier.layout().replicas(partition).contains(context.self()));
   }
 
   /**

@@ -165,7 +165,8 @@ final class ReplicaCapacity {
     if (isExhausted && !wasExhausted) {
       LOG.warn("This node takes no more writes until its disk has room");
     }
-    sections.setRoom(data.getSum(), isTight(), isExhausted);
+    sections.setRoom(
+        data.getSum(), isTight(), isTight() ? Math.max(0, freeBytes) - leastBytes : Long.MAX_VALUE);
   }
 
   /** At most what the next checkpoint will add to the disk. */

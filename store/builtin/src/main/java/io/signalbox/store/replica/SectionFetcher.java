@@ -144,9 +144,12 @@ final class SectionFetcher {
 
   /** An answer that comes late is as good as any. */
   void onSections(int node, long answered, List<Section> found) {
-    List<Section> wanted = found.stream().filter(lookahead::offer).toList();
-    wanted.forEach(sections::add);
-    fetchedBytes += wanted.stream().mapToLong(Section::sizeBytes).sum();
+    for (Section section : found) {
+      if (!sections.takesNoMore() && lookahead.offer(section)) {
+        sections.add(section);
+        fetchedBytes += section.sizeBytes();
+      }
+    }
     if (unanswered.get(node) instanceof Asked last && last.question == answered) {
       unanswered.remove(node);
       timeoutOf(node).onAnswered(ticks - last.ticks);
