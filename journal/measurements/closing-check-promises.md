@@ -139,7 +139,7 @@ The rollback to disk snapshots and the gaps in the guard for Curator's locks are
 Checkpoints and log segments are written over old files, so a lost write leaves old bytes and not zeros. We found no fault.
 
 **The simulated disk never showed that.** At a power loss it scrambled sectors or filled them with zeros. In a reused file it either kept the unsynced tail after all, or dropped the old contents too.
-[A patch](closing-check-promises/old-sectors-at-a-power-loss.patch) makes lost sectors show what they held. It has not landed, because it changes what every fixed seed does, and the release was an hour away.
+[A patch](closing-check-promises/old-sectors-at-a-power-loss.patch) makes lost sectors show what they held. It landed only after 0.6, because it changes what every fixed seed does, and the release was an hour away.
 The new fault `STALE_SECTORS` has landed. It takes back sectors that one node had synced.
 
 With both, seeds 7100 to 7114 of that fault, `POWER_LOSS_EVERYWHERE`, `TORN_WRITE` and `LOGS_OUT_OF_STEP` made 125 cases, and all passed.

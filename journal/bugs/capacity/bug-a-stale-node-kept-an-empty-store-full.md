@@ -13,6 +13,6 @@
 **Cost.** A node whose checkpoint hangs may now outgrow its memory, and stop.
 
 **What is left.** The same tester filled a disk far smaller than the guide asks for, and deleted the data. That node stayed out, since it has no room to log the deletes. It says that it waits for room, and comes back if it is given some or is wiped.
-To drop its files by itself would give up writes that it has vouched for.
+To drop its files by itself would give up writes that it has vouched for. [That](bug-a-node-with-a-full-disk-stayed-out.md) and [the cost above](../store/bug-one-hung-file-harmed-the-whole-store.md) have since been fixed.
 
 **Test.** `AilingNodeTest.andBesideANodeThatMissedTheDeletesUnlessWhatIsLeftWouldFillIt`. The finder's script for the cut passes. The one for the hung checkpoint could not set its case up on a crowded machine.

@@ -26,7 +26,7 @@ So a peer that has been slow and then hangs is waited for 2 s. These are seconds
 | 200 kB/s, 300 values of 20 kB | over 120 | 51 | 32 |
 | 200 kB/s, 60 values of 90 kB | over 120 | over 120 | 36 |
 
-## Open since 0.6: the data can come twice
+## In 0.6: the data can come twice
 
 The first case ran again on real processes on 2027-01-10, with 99 MB and 5 Mbit/s, on a crowded machine.
 
@@ -38,5 +38,5 @@ The first case ran again on real processes on 2027-01-10, with 99 MB and 5 Mbit/
 It is no collapse: in the third run the copy began after about 50 MB, and then kept 0.8 bytes of each that the link carried. But the order log of a small store now [carries up to 8 MB of sections a second](../../decisions/requests/a-few-clients-that-wait.md), where 0.5's carried at most 1 MB.
 An empty node is sent that whole log, meets a section that it does not carry, and copies every partition. The extra is bounded by the order log that is kept, so it costs seconds on a plain network.
 
-Virtual time had not shown it, because the tests' narrow link let the order log pass for free. With that in the queue, 38 MB of data took 79 MB: `CatchingUpTest.anEmptyNodeIsSentAQuietStoresDataOnlyOnce`, which is expected to fail.
-We have not tried a fix. One would let an empty node begin the order log at the donor's checkpoint. That changes what a node must have before it votes, which was too much for the day of a release.
+Virtual time had not shown it, because the tests' narrow link let the order log pass for free. With that in the queue, 38 MB of data took 79 MB: `CatchingUpTest.anEmptyNodeIsSentAQuietStoresDataOnlyOnce`.
+We have not tried a fix. One would let an empty node begin the order log at the donor's checkpoint. That changes what a node must have before it votes, which was too much for the day of a release. [It has been fixed since](bug-an-empty-node-was-sent-its-data-twice.md).

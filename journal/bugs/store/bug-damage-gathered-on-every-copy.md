@@ -15,7 +15,7 @@
 
 **Not chosen.** Writing a damaged order log again from memory. Its records replace all later entries when they are replayed, so a crash in the middle would leave a log that calls itself whole and lacks what it had acknowledged.
 
-**What is left.** Damage to all copies of a log, within an hour or so of a crash of all their nodes, still loses data. Three copies can promise no more.
+**What is left.** Damage to all copies of a log, within an hour or so of a crash of all their nodes, still loses data. [The logs have since come to be read too](bug-logs-were-never-scrubbed.md).
 
 **Cost.** Up to 4 MB a second of reading, and on average up to 2 MB a second of writing in a store that is otherwise idle.
 

@@ -219,7 +219,7 @@ public final class StoreNode {
 
   private StoreStatus currentStatus() {
     List<Report> reports = new ArrayList<>(gossip.peers());
-    reports.add(withDiskTrouble(reportToShow()));
+    reports.add(reportToShow());
     return new StoreStatus(
         identity.clusterId(), identity.layout(), settings.seeds(), reports, List.of(), Set.of());
   }
@@ -306,8 +306,9 @@ public final class StoreNode {
         identity.node(), settings.address(), settings.zone(), settings.holdsData(), false);
   }
 
+  /** A peer's status counts only on a node that says that it is durable. */
   private Report report() {
-    return report(order, data);
+    return report(order, diskTrouble().isPresent() ? data.withNothingDurable() : data);
   }
 
   /**
@@ -320,14 +321,21 @@ public final class StoreNode {
         data.withSyncsOfAtLeast(parts.map(it -> it.data().slowSyncMicros()).orElse(0L)));
   }
 
-  /** Peers are not told, since the node still logs, votes and serves. */
+  /** Only operators are told, since peers would shun a node that still logs, votes and serves. */
   private Report withDiskTrouble(Report report) {
-    if (!report.obstacle().isEmpty() || order.hangs() || data.hangs()) {
-      return report;
-    }
-    boolean isSlow = parts.filter(it -> it.data().hasSlowCheckpoints()).isPresent();
-    return report.withObstacle(
-        watchdog.hungChore().orElse(isSlow ? "disk too slow for its checkpoints" : ""));
+    return !report.obstacle().isEmpty() || order.hangs() || data.hangs()
+        ? report
+        : report.withObstacle(diskTrouble().orElse(""));
+  }
+
+  private Optional<String> diskTrouble() {
+    return watchdog
+        .hungChore()
+        .or(
+            () ->
+                parts
+                    .filter(it -> it.data().hasSlowCheckpoints())
+                    .map(_ -> "disk too slow for its checkpoints"));
   }
 
   private Report report(Report.Order ofOrder, Report.Data ofData) {

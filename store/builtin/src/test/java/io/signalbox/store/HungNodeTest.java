@@ -84,6 +84,17 @@ class HungNodeTest {
     checkRecovery();
   }
 
+  /** The links that it serves are as good as cut. */
+  @Test
+  void aThreadThatServesLinksHangs() {
+    overwriteFor(Duration.ofSeconds(5));
+    cluster.loops(node).get("store-front-1").stall(HANG);
+
+    overwriteFor(HANG.minusSeconds(5));
+    assertThat(cluster.takenBytes(node)).isLessThan(MARK_BYTES * 10L / 7);
+    checkRecovery();
+  }
+
   @Test
   void aNodeWhoseControlThreadHangsForAMinuteStops() {
     cluster.loops(node).get("store-control").stall(Duration.ofDays(1));
@@ -182,6 +193,11 @@ class HungNodeTest {
     assertThat(status.objectionToStopping(SimulatedCluster.address(peer)))
         .hasValueSatisfying(it -> assertThat(it).contains("cannot count on node " + (node + 1)));
     assertThat(status.objectionToStopping(SimulatedCluster.address(node))).isEmpty();
+    List<StoreStatus> asPeerHears = new ArrayList<>();
+    cluster.node(peer).status(asPeerHears::add);
+    story.letPass(10);
+    assertThat(asPeerHears.getFirst().objectionToStopping(SimulatedCluster.address(peer)))
+        .isPresent();
     assertThat(cluster.takenBytes(node)).isLessThan(MARK_BYTES * 10L / 7);
     SimulatedDisk disk = cluster.disks[node];
     assertThat(disk.list()).allMatch(name -> disk.writtenBytes(name) < 12 << 20);

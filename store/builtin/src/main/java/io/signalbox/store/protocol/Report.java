@@ -165,6 +165,20 @@ public record Report(
               fileRounds);
     }
 
+    public Data withNothingDurable() {
+      return new Data(
+          obstacle,
+          appliedRound,
+          0,
+          syncMicros,
+          logBytes,
+          usedBytes,
+          memoryIsFull,
+          diskIsFull,
+          loadedRounds,
+          fileRounds);
+    }
+
     /** The round that the partition is at in memory, or {@link #ABSENT}. */
     public long roundOf(int partition) {
       return partition >= loadedRounds.size() || loadedRounds.get(partition) == ABSENT
