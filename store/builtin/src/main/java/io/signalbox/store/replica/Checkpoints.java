@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,14 +33,6 @@ import org.slf4j.LoggerFactory;
 final class Checkpoints {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
 
-  /** The order log may take one part in so many of its room while a checkpoint is written. */
-  private static final int ORDER_LOG_PARTS = 3;
-
-  /** The pace follows the logs over about so many ticks. */
-  private static final int PACE_TICKS = 8;
-
-  private static final int TIGHT_PACE_FACTOR = 8;
-
   private static final long MAX_BYTES_FOR_A_SYNC = 16 << 20;
 
   /**
@@ -49,36 +40,16 @@ final class Checkpoints {
    */
   private static final int RELOAD_TICKS = 60;
 
-  /**
-   * Under a light load the log takes hours to reach its size, and its many small writes are slow to
-   * replay. So after this long, this many times less of it is enough.
-   */
-  private static final long LIGHT_LOAD_TICKS = Duration.ofMinutes(1).dividedBy(NodeContext.TICK);
-
-  private static final int LIGHT_LOAD_FACTOR = 8;
-
-  /** A checkpoint is worth writing if it spares a newcomer one byte for so many of the data. */
-  private static final int DATA_PER_SPARED_BYTE = 8;
-
-  /** A damaged segment can go only once none of its sections may still be ordered. */
-  private static final long REPAIR_DELAY_TICKS = Duration.ofSeconds(15).dividedBy(NodeContext.TICK);
-
-  private static final long MAX_AGE_TICKS = StoreTuning.MAX_FILE_AGE.dividedBy(NodeContext.TICK);
-
-  /** With much data that takes longer, so that age alone costs the disk only 1 MB a second. */
-  private static final long AGED_BYTES_PER_TICK = 50 << 10;
-
   private final NodeContext context;
   private final Loop files;
   private final EntryList log;
   private final LocalPartitions localPartitions;
-  private final SectionLog sections;
   private final Shards shards;
   private final Applier applier;
   private final ReplicaCapacity room;
   private final Forfeits forfeits;
   private final Scrubber scrubber;
-  private final long[] fileBytes;
+  private final CheckpointSchedule schedule;
 
   /** Belongs to the files' loop. */
   private final SpareFile spare;
@@ -94,32 +65,8 @@ final class Checkpoints {
   private boolean mayHaveSpare;
   private int ticksWithoutDonor;
 
-  /** A file from before this round is to be written again. */
-  private long dueRound;
-
-  /** What was applied when a node with an empty disk was first seen to lack much, or else zero. */
-  private long newcomerRound;
-
-  private long logDamage;
-
-  /** Since damage was last found in a log, or negative if a checkpoint has come due for that. */
-  private long ticksSinceDamage = -1;
-
-  private long ticksSinceDue;
-  private long sectionWeightWhenDue;
-  private long mostDataBytesSinceDue;
-  private long dueSectionWeight;
-  private long orderWeightWhenDue;
-  private double dueFactor;
-  private long lastSectionWeight;
-  private long lastOrderWeight;
-  private double bytesPerTick;
-
   /** How many checkpoints in a row have been given up. Other loops read it. */
   private volatile int failures;
-
-  /** The files' loop reads it. */
-  private volatile long bytesPerSecond;
 
   /** Of the files' loop: how long its last sync took that had next to nothing to write. */
   private long bareSyncMillis;
@@ -138,45 +85,25 @@ final class Checkpoints {
     this.files = files;
     this.log = log;
     this.localPartitions = localPartitions;
-    this.sections = sections;
     this.shards = shards;
     this.applier = applier;
     this.room = room;
     this.forfeits = forfeits;
     this.scrubber = new Scrubber(context, files);
     this.spare = new SpareFile(context.disk(), "checkpoint", context.random().nextLong());
-    this.fileBytes = new long[context.firstLayout().partitions()];
-    scheduleNext();
+    this.schedule = new CheckpointSchedule(context, log, sections, shards, applier, room);
   }
 
-  void tick(GossipView newView) {
+  /** See {@link CheckpointSchedule#noteLogDamage} for the number. */
+  void tick(GossipView newView, long logDamage) {
     view = Optional.of(newView);
-    setPace(newView);
+    schedule.noteLogDamage(logDamage);
     scrubber.tick();
     copy.ifPresent(it -> it.tick(newView));
     if (room.keepsTooMuch()) {
       freeMemory();
     }
-    ticksSinceDue++;
-    noteNewcomer(newView);
-    mostDataBytesSinceDue = Math.max(mostDataBytesSinceDue, dataBytes());
-    boolean isDue =
-        sections.appendedWeight() >= dueSectionWeight
-            || isDueEarly(newView)
-            || applier.appliedWeight() - orderWeightWhenDue >= dueOrderBytes(newView)
-            || newView.leadersLog().isFull();
-    // A node that is catching up would checkpoint a round that is soon far behind, so it waits for
-    // as long as its log has room.
-    boolean isWorthIt =
-        applier.hasReplayed()
-            && (applier.applied().round() >= newView.requiredRound()
-                || sections.weight() > context.tuning().keptLogBytes());
-    if (isDue
-        && (isWorthIt || (room.isExhausted() && !applier.isLoading() && applier.hasPeers()))
-        && stale().findAny().isEmpty()) {
-      dueRound = applier.applied().round();
-      scheduleNext();
-    }
+    schedule.tick(newView, () -> stale().findAny().isEmpty());
     boolean couldReload = missing().anyMatch(this::hasUsableFile);
     ticksWithoutDonor = couldReload && copy.isEmpty() ? ticksWithoutDonor + 1 : 0;
     next();
@@ -184,16 +111,6 @@ final class Checkpoints {
 
   void onPiece(Message.Piece piece) {
     copy.ifPresent(it -> it.onPiece(piece));
-  }
-
-  /** Comes with each tick. The number rises with each damage that is found in a log. */
-  void noteLogDamage(long number) {
-    if (number > logDamage) {
-      logDamage = number;
-      ticksSinceDamage = 0;
-    } else if (ticksSinceDamage >= 0) {
-      ticksSinceDamage++;
-    }
   }
 
   /** Whether a checkpoint has had to be given up even at full speed. Any loop may ask. */
@@ -207,90 +124,6 @@ final class Checkpoints {
     } else {
       shards.giveUpOldestReader();
     }
-  }
-
-  /**
-   * A checkpoint is written as fast as the log of sections, and so ends about when the next can be
-   * due. With much data that is too slow for the order log, which stops all writes when it is full.
-   */
-  private void setPace(GossipView heard) {
-    double orderLogUsed =
-        (double) (applier.appliedWeight() - lastOrderWeight)
-            / heard.orderRoomBytes(context.tuning());
-    double bytes =
-        Math.max(
-            sections.appendedWeight() - lastSectionWeight,
-            ORDER_LOG_PARTS * orderLogUsed * shards.usedBytes());
-    lastOrderWeight = applier.appliedWeight();
-    lastSectionWeight = sections.appendedWeight();
-    bytesPerTick += (bytes - bytesPerTick) / PACE_TICKS;
-    long pace =
-        (long) (bytesPerTick * Duration.ofSeconds(1).toNanos() / NodeContext.TICK.toNanos());
-    // On a tight disk it is a race against the log, and behind a full order log all writes wait.
-    bytesPerSecond =
-        Math.max(StoreTuning.MIN_CHECKPOINT_BYTES_PER_SECOND, pace)
-            * (room.isTight() || heard.leadersLog().isFull() ? TIGHT_PACE_FACTOR : 1);
-  }
-
-  /**
-   * The next checkpoint is due after about as much log as there is data, which bounds both the
-   * writing and the time to restart. Chance keeps nodes from all writing theirs at once. Rarer ones
-   * and partial ones were weighed in journal/decisions/store/what-the-disk-is-asked-for.md.
-   */
-  private void scheduleNext() {
-    long interval = Math.max(LongStream.of(fileBytes).sum(), context.tuning().checkpointBytes());
-    ticksSinceDue = 0;
-    ticksSinceDamage = ticksSinceDamage >= REPAIR_DELAY_TICKS ? -1 : ticksSinceDamage;
-    mostDataBytesSinceDue = dataBytes();
-    sectionWeightWhenDue = sections.appendedWeight();
-    orderWeightWhenDue = applier.appliedWeight();
-    dueFactor = context.random().nextDouble(1, 2);
-    dueSectionWeight = sections.appendedWeight() + (long) (dueFactor * interval);
-  }
-
-  /** At most half of the smallest node's room. The rest is for while the checkpoint is written. */
-  private long dueOrderBytes(GossipView heard) {
-    StoreTuning own = context.tuning();
-    return (long) (dueFactor * Math.min(own.checkpointOrderBytes(), heard.orderRoomBytes(own) / 4));
-  }
-
-  private boolean isDueEarly(GossipView heard) {
-    long logged = sections.appendedWeight() - sectionWeightWhenDue;
-    long dataBytes = dataBytes();
-    long lightBytes = Math.max(dataBytes, context.tuning().checkpointBytes() / LIGHT_LOAD_FACTOR);
-    boolean isOld =
-        (ticksSinceDue >= LIGHT_LOAD_TICKS && logged >= lightBytes)
-            || ticksSinceDue
-                >= Math.max(MAX_AGE_TICKS, dataBytes / AGED_BYTES_PER_TICK) * dueFactor / 2;
-    // A force may yet have to take the store back to where that replica set was.
-    return ((isOld
-                || ticksSinceDamage >= REPAIR_DELAY_TICKS
-                || isWorthSparing(dueRound, newcomerRound))
-            && !heard.lacksAReplicaSet())
-        || (room.isTight() && logged >= room.tightLogBytes())
-        || (room.diskIsFull() && mostDataBytesSinceDue - dataBytes >= room.worthFreeingBytes())
-        || (room.isExhausted() && logged > 0);
-  }
-
-  /** A newcomer need not be sent the order log from before its peers' checkpoints. */
-  private void noteNewcomer(GossipView heard) {
-    long applied = applier.applied().round();
-    boolean hasNewcomer =
-        heard.reports().values().stream()
-            .filter(it -> it.data().hasNoCheckpoint())
-            .map(it -> it.order().lastRound())
-            .anyMatch(round -> heard.periodsBehind(round) > 1 && isWorthSparing(round, applied));
-    newcomerRound = !hasNewcomer ? 0 : newcomerRound == 0 ? applied : newcomerRound;
-  }
-
-  private boolean isWorthSparing(long afterRound, long throughRound) {
-    long bytes = log.weight(afterRound, throughRound);
-    return bytes > 2 * context.tuning().orderSegmentBytes()
-        && bytes > dataBytes() / DATA_PER_SPARED_BYTE;
-  }
-
-  private long dataBytes() {
-    return shards.sizes().stream().mapToLong(Partition.Size::dataBytes).sum();
   }
 
   private void next() {
@@ -375,7 +208,7 @@ final class Checkpoints {
               Placement placement = layout.placements().get(partition);
               long switched =
                   placement.replicas().contains(context.self()) ? placement.switchedRound() : 0;
-              long required = Math.max(dueRound, switched <= applied ? switched : 0);
+              long required = Math.max(schedule.dueRound(), switched <= applied ? switched : 0);
               return scrubber.isDamaged(partition)
                   || localPartitions.file(partition).round()
                       < Math.max(required, forfeits.leastFileRound());
@@ -412,7 +245,7 @@ final class Checkpoints {
   private void delete(int partition) {
     busy = true;
     localPartitions.setFile(partition, Position.START);
-    fileBytes[partition] = 0;
+    schedule.setFileBytes(partition, 0);
     files.execute(
         () -> {
           context.disk().delete(PartitionFile.name(partition));
@@ -509,7 +342,7 @@ final class Checkpoints {
   private Duration restAfter(ByteBuffer block) {
     return failures > 0
         ? Duration.ZERO
-        : Duration.ofSeconds(block.remaining()).dividedBy(bytesPerSecond);
+        : Duration.ofSeconds(block.remaining()).dividedBy(schedule.bytesPerSecond());
   }
 
   private void discard(int partition, BlockFile.TempFile tempFile) {
@@ -552,7 +385,7 @@ final class Checkpoints {
 
   private void onWritten(int partition, Position position, long bytes) {
     localPartitions.setFile(partition, position);
-    fileBytes[partition] = bytes;
+    schedule.setFileBytes(partition, bytes);
     scrubber.noteReplaced(partition);
     if (forfeits.isVoid(partition, position.round())) {
       localPartitions.setDamagedFile(partition);
