@@ -18,6 +18,8 @@ A node that has lost only its order log is not taken past its own checkpoints.
 | Skipping whole segments only | 51 MB |
 | Skipping to the very round | 46 MB, of which 5 are order log |
 
+On real processes at 5 Mbit/s, in one run, the link had carried 75 MB after 126 s and the node had 49. With 0.5 those were 75 and 50, and with 0.6 about 73 and from 8 to 41.
+
 **Not chosen.** To begin at the round of a donor's memory, with no checkpoint. If that node came to lead, its peers would trim their logs past every checkpoint.
 
 **Cost.** One more checkpoint on each peer. Up to 4 MB of log are under way before it ends. Entries with counts from the last 50 s are not skipped, nor is any later one.
