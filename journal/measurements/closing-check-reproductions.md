@@ -19,7 +19,7 @@ We ran them twice, four at a time beside other testers: as a rehearsal at 8f60db
 | Go's first reply after a reconnect | It took 8 to 12 s in the rehearsal too. This is a known issue. |
 | A C client with a batch under way | It lost its connection, and kept its lock. This is a known issue. |
 | A lost rack on slow disks, two scripts | **Ephemerals were still read at T + 5.6 and 6.9 s,** at a load near 90. The first was also late in the rehearsal, with T + 7.8 s. On the idle machine afterwards, two runs of each gave T + 3.2, 3.4, 3.1 and 2.4 s. |
-| An empty node on a narrow link | **It is a step back from 0.5:** the node [can be sent its data twice](../bugs/store/bug-copy-collapsed-on-a-narrow-link.md#open-since-06-the-data-can-come-twice). |
+| An empty node on a narrow link | **It is a step back from 0.5:** the node [can be sent its data twice](../bugs/store/bug-copy-collapsed-on-a-narrow-link.md#in-06-the-data-can-come-twice). |
 | A node of 0.3 beside this release | It could not run, since 0.6 runs only beside 0.5. |
 | The way back to 0.3, the way back to ZooKeeper, and the runbook of a full store | They could not run, since they read guides that have moved. A copy of the third, given the new path and `tree rm`, emptied the store. The other two were not adapted. |
 
