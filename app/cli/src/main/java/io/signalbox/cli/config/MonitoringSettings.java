@@ -53,7 +53,7 @@ public final class MonitoringSettings {
   public static final Setting<Duration> SLOW_REQUEST =
       Setting.reloadable(
           "log.slow-request",
-          Values::duration,
+          Values::durationOrZero,
           "100ms",
           "A read or write that takes this long in a server is logged with its cause, and listed by"
               + " 'signalbox slow'. 0ms turns that off.");

@@ -111,6 +111,11 @@ final class Values {
     };
   }
 
+  /** For a setting that zero turns off. */
+  static Duration durationOrZero(String text) {
+    return text.matches("0 ?(ms|s|m)?") ? Duration.ZERO : duration(text);
+  }
+
   static long memoryBytes(String text) {
     Matcher parts = SIZE.matcher(text.toLowerCase(Locale.ROOT));
     expect(parts.matches(), "a size such as 512m or 24g");

@@ -66,6 +66,16 @@ class ConfigurationTest {
     assertThat(loaded.get(ClientSettings.SESSION_MAX_TIMEOUT)).isEqualTo(Duration.ofSeconds(40));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0ms", "0s", "0"})
+  void zeroTurnsOffTheSlowLogButIsNoTimeout(String zero) {
+    var configuration = new Configuration(Map.of("log.slow-request", zero));
+
+    assertThat(configuration.get(MonitoringSettings.SLOW_REQUEST)).isZero();
+    assertThatThrownBy(() -> new Configuration(Map.of("session.min-timeout", zero)))
+        .hasMessageContaining("expected a duration");
+  }
+
   /** Each character stands for one byte. */
   @ParameterizedTest
   @ValueSource(
