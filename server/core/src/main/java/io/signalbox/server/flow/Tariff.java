@@ -1,15 +1,21 @@
 package io.signalbox.server.flow;
 
 import io.signalbox.protocol.Request;
+import io.signalbox.server.schema.keys.Paths;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells one loop which limits a call counts against, and for how much. It finds the limits on a
- * path in one pass over it, however many there are, and allocates nothing.
+ * path in one pass over it, however many there are.
  */
 public final class Tariff {
   private record Subtree(String path, Taps taps) {}
@@ -21,6 +27,8 @@ public final class Tariff {
 
   /** Those that the paths have, the shortest first. */
   private int[] lengths = {};
+
+  private NavigableMap<String, Taps> sorted = new TreeMap<>();
 
   private final List<Tap> billed = new ArrayList<>();
   boolean countsBytes;
@@ -34,6 +42,7 @@ public final class Tariff {
   public void setLimits(Map<String, Taps> byPath, Collection<Taps> all) {
     subtrees = new Subtree[Integer.highestOneBit(8 * byPath.size() + 1)];
     hashes = new int[subtrees.length];
+    sorted = new TreeMap<>(byPath);
     for (Map.Entry<String, Taps> each : byPath.entrySet()) {
       String path = each.getKey().equals("/") ? "" : each.getKey();
       int slot = firstSlot(path.hashCode());
@@ -64,10 +73,7 @@ public final class Tariff {
    * @param bytes is positive
    */
   List<Tap> bill(Request request, List<Taps> own, long bytes) {
-    for (int i = 0; i < billed.size(); i++) {
-      billed.get(i).cost = 0;
-    }
-    billed.clear();
+    clear();
     switch (request) {
       case Request.Step step -> add(step.path(), true, own, bytes);
       case Request.Multi(List<Request.Step> steps) when !steps.isEmpty() -> {
@@ -88,6 +94,114 @@ public final class Tariff {
       default -> add("/", true, own, bytes);
     }
     return billed;
+  }
+
+  /**
+   * Adds to the last bill the limits below the paths that the request names, as far as it may
+   * {@link Reach}. It must pass those too, but pays only a token until its reply shows what it met.
+   */
+  List<Tap> billBelow(Request request) {
+    List<? extends Request> steps = hasSubtrees() ? Reach.stepsOf(request) : List.of();
+    for (int i = 0; i < steps.size(); i++) {
+      Request step = steps.get(i);
+      if (Reach.of(step) != Reach.NODE) {
+        below(step).values().forEach(taps -> add(taps, step instanceof Request.Write, 1));
+      }
+    }
+    return billed;
+  }
+
+  /** The subtrees whose nodes a request's recursive removes are charged for. */
+  Set<String> rootsToCount(Request request, List<Taps> own) {
+    Set<String> roots = Set.of();
+    for (Request step : Reach.stepsOf(request)) {
+      if (step instanceof Request.RemoveRecursive remove && Paths.isValid(remove.path())) {
+        roots = roots.isEmpty() ? new LinkedHashSet<>() : roots;
+        if (bill(step, own, 1).stream().anyMatch(tap -> !tap.countsBytes)) {
+          roots.add(remove.path());
+        }
+        for (Map.Entry<String, Taps> limit : below(step).entrySet()) {
+          if (limit.getValue().writes != null) {
+            roots.add(limit.getKey());
+          }
+        }
+      }
+    }
+    return roots;
+  }
+
+  /** Charges a write for each node of a subtree that has gone, but for the one that was billed. */
+  void chargeRemoved(Request.RemoveRecursive remove, List<Taps> own, Map<String, Long> nodes) {
+    for (Tap tap : bill(remove, own, 1)) {
+      if (!tap.countsBytes) {
+        tap.charge(Math.max(0, nodes.getOrDefault(remove.path(), 0L) - 1));
+      }
+    }
+    below(remove)
+        .forEach(
+            (path, taps) -> {
+              if (taps.writes != null) {
+                taps.writes.charge(nodes.getOrDefault(path, 1L) - 1);
+              }
+            });
+  }
+
+  /**
+   * Charges the limits below a listing's path for what it has shown of their subtrees: the bytes,
+   * and a read for each directory. The limits above have been charged the whole reply.
+   *
+   * @param shown the bytes of each path, with siblings together
+   */
+  void chargeShown(Request.Read listing, SequencedMap<String, Integer> shown) {
+    clear();
+    String lastParent = "";
+    for (Map.Entry<String, Integer> node : shown.entrySet()) {
+      String parent = Paths.parent(node.getKey());
+      for (String path = node.getKey();
+          path.length() > listing.path().length();
+          path = Paths.parent(path)) {
+        if (sorted.get(path) instanceof Taps taps) {
+          raise(taps.bytes, node.getValue());
+          raise(taps.reads, parent.equals(lastParent) || path.equals(node.getKey()) ? 0 : 1);
+        }
+      }
+      lastParent = parent;
+    }
+    billed.forEach(tap -> tap.charge(tap.cost - 1));
+  }
+
+  /** The limits that a single request may reach below its path, by their paths. */
+  Map<String, Taps> below(Request step) {
+    String path =
+        step instanceof Request.Step write
+            ? write.path()
+            : step instanceof Request.Read read ? read.path() : "";
+    if (Reach.of(step) == Reach.NODE || !Paths.isValid(path)) {
+      return Map.of();
+    }
+    String top = path.equals(Paths.ROOT) ? "" : path;
+    Map<String, Taps> found =
+        new TreeMap<>(sorted.subMap(top + '/', false, top + (char) ('/' + 1), false));
+    found
+        .keySet()
+        .removeIf(it -> Reach.of(step) == Reach.CHILDREN && !Paths.parent(it).equals(path));
+    return found;
+  }
+
+  private void raise(@Nullable Tap tap, long cost) {
+    if (tap != null && cost > 0) {
+      if (tap.cost == 0) {
+        billed.add(tap);
+      }
+      tap.cost += cost;
+    }
+  }
+
+  private void clear() {
+    for (int i = 0; i < billed.size(); i++) {
+      billed.get(i).cost = 0;
+    }
+    billed.clear();
   }
 
   private void add(String path, boolean isWrite, List<Taps> own, long bytes) {

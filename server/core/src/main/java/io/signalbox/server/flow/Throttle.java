@@ -4,10 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.protocol.Call;
+import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
+import io.signalbox.protocol.StepResult;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +126,38 @@ public abstract class Throttle {
     return costs;
   }
 
+  /** The subtrees that must be counted before the call, so that it can be charged for them. */
+  protected final Set<String> rootsToCount(Call call) {
+    return tariff.rootsToCount(call.request(), own);
+  }
+
+  /**
+   * Charges for what a request has reached below its paths.
+   *
+   * @param counted the nodes under its {@link #rootsToCount}
+   */
+  protected final void chargeReach(Request request, Reply reply, Map<String, Long> counted) {
+    if (!reply.isOk() || (request instanceof Request.Multi && reply.isFailedMulti())) {
+      return;
+    }
+    List<? extends Request> steps = Reach.stepsOf(request);
+    List<StepResult> results = null;
+    for (int i = 0; i < steps.size(); i++) {
+      if (steps.get(i) instanceof Request.RemoveRecursive remove) {
+        tariff.chargeRemoved(remove, own, counted);
+      } else if (steps.get(i) instanceof Request.Read read && !tariff.below(read).isEmpty()) {
+        if (request instanceof Request.MultiRead && results == null) {
+          results = StepResult.allIn(reply);
+        }
+        if (results == null || results.get(i).error() == ErrorCode.OK) {
+          int offset = results == null ? 0 : results.get(i).bodyOffset();
+          tariff.chargeShown(
+              read, Reach.shownBy(read, ByteBuffer.wrap(reply.body()).position(offset)));
+        }
+      }
+    }
+  }
+
   protected final boolean isWaiting() {
     return awaited != null;
   }
@@ -154,7 +191,7 @@ public abstract class Throttle {
         deposits.forEach(it -> it.tap.charge(-it.bytes));
         deposits = List.of();
       }
-      List<Tap> taps = bill(call);
+      List<Tap> taps = billNamed(call);
       for (int i = 0; i < taps.size(); i++) {
         if (taps.get(i).countsBytes) {
           taps.get(i).replyBytes = replyBytes;
@@ -212,6 +249,11 @@ public abstract class Throttle {
   }
 
   private List<Tap> bill(Call call) {
+    var _ = billNamed(call);
+    return tariff.billBelow(call.request());
+  }
+
+  private List<Tap> billNamed(Call call) {
     long replyBytes = call.request() instanceof Request.Read ? Math.max(0, expectedReplyBytes) : 0;
     return tariff.bill(call.request(), own, call.sizeBytes() + replyBytes);
   }

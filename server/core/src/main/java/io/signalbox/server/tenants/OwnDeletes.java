@@ -1,9 +1,11 @@
 package io.signalbox.server.tenants;
 
 import io.signalbox.protocol.Call;
+import io.signalbox.protocol.OpCode;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.auth.Permission;
+import io.signalbox.server.flow.Reach;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.nodes.Node;
@@ -21,12 +23,15 @@ final class OwnDeletes {
 
   private OwnDeletes() {}
 
+  static boolean mayHaveOpCode(int opCode) {
+    return opCode == OpCode.DELETE
+        || opCode == OpCode.TRY_REMOVE
+        || opCode == OpCode.REMOVE_RECURSIVE
+        || opCode == OpCode.MULTI;
+  }
+
   static boolean mayBeginWith(Call call) {
-    return call.request() instanceof Request.Delete
-        || (call.request() instanceof Request.Multi(List<Request.Step> steps)
-            && !steps.isEmpty()
-            && steps.getFirst() instanceof Request.Delete
-            && nodesOf(call) > 0);
+    return nodesOf(call) > 0;
   }
 
   /** How many it deletes, or zero if it does anything else. */
@@ -45,7 +50,7 @@ final class OwnDeletes {
     for (int i = 0;
         i < calls.size() && mayBeginWith(calls.get(i)) && paths.size() < MAX_NODES;
         i++) {
-      for (Request.Delete delete : deletesOf(calls.get(i))) {
+      for (Request.Step delete : deletesOf(calls.get(i))) {
         // It goes on after a miss, so that all the nodes are read in one trip.
         areAllOwn &=
             paths.add(delete.path())
@@ -58,15 +63,39 @@ final class OwnDeletes {
   }
 
   /** None if it does anything else. */
-  private static List<Request.Delete> deletesOf(Call call) {
-    List<? extends Request> steps =
-        call.request() instanceof Request.Multi multi ? multi.steps() : List.of(call.request());
-    return steps.stream().allMatch(Request.Delete.class::isInstance)
-        ? steps.stream().map(Request.Delete.class::cast).toList()
-        : List.of();
+  private static List<Request.Step> deletesOf(Call call) {
+    List<? extends Request> steps = Reach.stepsOf(call.request());
+    for (int i = 0; i < steps.size(); i++) {
+      if (!(steps.get(i) instanceof Request.Step step && removes(step))) {
+        return List.of();
+      }
+    }
+    return steps.stream().map(Request.Step.class::cast).toList();
   }
 
-  private static boolean willSucceed(Request.Delete delete, Caller caller, ReadView view) {
+  private static boolean removes(Request.Step step) {
+    return switch (step) {
+      case Request.Delete _, Request.TryRemove _, Request.RemoveRecursive _ -> true;
+      case Request.Create _, Request.SetData _, Request.Condition _ -> false;
+    };
+  }
+
+  /** Whether its own conditions let it take this ephemeral. */
+  private static boolean takes(Request.Step step, Node node, Caller caller) {
+    return switch (step) {
+      case Request.Delete(_, int version) -> hasVersion(node, version);
+      case Request.TryRemove(_, int version) -> hasVersion(node, version);
+      case Request.RemoveRecursive(_, int limit) ->
+          limit > 0 && node.allows(Permission.DELETE, caller);
+      case Request.Create _, Request.SetData _, Request.Condition _ -> false;
+    };
+  }
+
+  private static boolean hasVersion(Node node, int version) {
+    return version == Request.ANY_VERSION || version == node.content().version();
+  }
+
+  private static boolean willSucceed(Request.Step delete, Caller caller, ReadView view) {
     if (!Paths.isValid(delete.path())) {
       return false;
     }
@@ -75,7 +104,7 @@ final class OwnDeletes {
     return node.exists()
         && parent.exists()
         && node.identity().owner() == caller.session()
-        && (delete.version() == Request.ANY_VERSION || delete.version() == node.content().version())
+        && takes(delete, node, caller)
         && parent.allows(Permission.DELETE, caller);
   }
 }

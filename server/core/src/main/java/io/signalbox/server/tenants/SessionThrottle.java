@@ -5,7 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.ErrorCode;
-import io.signalbox.protocol.OpCode;
+import io.signalbox.protocol.Reply;
+import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.auth.Caller;
 import io.signalbox.server.auth.Credentials;
@@ -17,6 +18,8 @@ import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.txn.StoreContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +72,9 @@ final class SessionThrottle extends Limiter {
 
   private boolean hasNewRelease;
 
+  /** Null unless the oldest call has been paid for, and removes a subtree under a limit. */
+  private @Nullable RemovalCount removal;
+
   SessionThrottle(StoreContext context, Connection connection, Tariff tariff) {
     super(tariff);
     this.context = context;
@@ -76,7 +82,8 @@ final class SessionThrottle extends Limiter {
   }
 
   @Override
-  public int admit(List<Call> calls) {
+  public int admit(List<Call> oldest) {
+    List<Call> calls = throughFirstRemoval(oldest);
     if (bars > 0 || phase == Phase.GIVING_UP) {
       return 0;
     } else if (isLeaving()) {
@@ -96,7 +103,33 @@ final class SessionThrottle extends Limiter {
       stopWaiting();
       phase = Phase.GIVING_UP;
     }
-    return isWaiting() && !connection.hasAskedToClose() ? makeWayForReleases(calls) : admitted;
+    admitted = isWaiting() && !connection.hasAskedToClose() ? makeWayForReleases(calls) : admitted;
+    return admitted > 0 && awaitsCount(calls.getFirst()) ? 0 : admitted;
+  }
+
+  /** One that is charged for its subtrees goes alone, since its cost is known only afterwards. */
+  private List<Call> throughFirstRemoval(List<Call> calls) {
+    for (int i = 0; i < calls.size() && calls.size() > 1; i++) {
+      if (!rootsToCount(calls.get(i)).isEmpty()) {
+        return calls.subList(0, Math.max(1, i));
+      }
+    }
+    return calls;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A client may send the same call twice.
+  private boolean awaitsCount(Call call) {
+    if (removal == null || removal.call != call) {
+      Set<String> roots = rootsToCount(call);
+      removal = roots.isEmpty() ? null : new RemovalCount(context, connection, call, roots);
+    }
+    return removal != null && !removal.isDone();
+  }
+
+  @Override
+  public void noteAnswer(Request request, Reply reply) {
+    chargeReach(request, reply, removal == null ? Map.of() : removal.nodes);
+    removal = null;
   }
 
   /** Tells how many of the oldest calls may begin after all, given that the first is waiting. */
@@ -148,8 +181,7 @@ final class SessionThrottle extends Limiter {
 
   @Override
   protected void noteFrame(byte[] bytes, int offset, int length) {
-    if (connection.backloggedFrames() > 0
-        && (connection.lastOpCode() == OpCode.DELETE || connection.lastOpCode() == OpCode.MULTI)) {
+    if (connection.backloggedFrames() > 0 && OwnDeletes.mayHaveOpCode(connection.lastOpCode())) {
       releases().noteBacklogged(bytes, offset, length);
     }
   }
