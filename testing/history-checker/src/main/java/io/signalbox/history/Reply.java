@@ -26,6 +26,7 @@ public record Reply(long zxid, int error, List<Result> results) {
         || is(ErrorCode.NODE_EXISTS)
         || is(ErrorCode.BAD_VERSION)
         || is(ErrorCode.NOT_EMPTY)
+        || is(ErrorCode.QUOTA_EXCEEDED)
         || is(ErrorCode.NO_WATCHER)
         || is(ErrorCode.NO_AUTH)
         || is(ErrorCode.NO_CHILDREN_FOR_EPHEMERALS);

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.history.Script.Peer;
 import io.signalbox.history.check.Promise;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.OpCode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -21,6 +22,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TreePromisesTest {
   @Test
@@ -32,6 +35,29 @@ class TreePromisesTest {
           a.create("/n", "a", 1);
           a.write("/n", "b", stat(1, 2, 1));
           a.read("/n", 3, lie ? "a" : "b", lie ? stat(1, 1, 0) : stat(1, 2, 1));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {OpCode.DELETE, OpCode.REMOVE_RECURSIVE, OpCode.CREATE})
+  void aRefusalForTooManyNodesIsFalseAtItsZxid(int op) {
+    assertCaught(
+        FRESH,
+        (script, lie) -> {
+          Peer a = script.open();
+          a.create("/d", "a", 1);
+          a.create("/d/n", "b", 2);
+          a.create("/zookeeper/quota/d", "c", 3);
+          a.create("/zookeeper/quota/d/zookeeper_limits", "countHardLimit=2", 4);
+          if (lie) {
+            a.delete("/d/n", 5);
+          }
+          switch (op) {
+            case OpCode.DELETE -> a.isRefused(Step.delete("/d", -1), 6, ErrorCode.NOT_EMPTY);
+            case OpCode.CREATE ->
+                a.isRefused(Step.create("/d/m", "d", 0), 6, ErrorCode.QUOTA_EXCEEDED);
+            default -> a.isRefused(Step.withNumber(op, "/d", 1, false), 6, ErrorCode.NOT_EMPTY);
+          }
         });
   }
 

@@ -174,6 +174,7 @@ class SeedsTest {
 
     assertThat(coverage.times("clients: steps that may have done nothing")).isPositive();
     assertThat(coverage.times("clients: Stats that had changed")).isPositive();
+    assertThat(coverage.times("clients: refusals for too many nodes")).isPositive();
   }
 
   @Test

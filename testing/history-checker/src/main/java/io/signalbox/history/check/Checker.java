@@ -87,6 +87,7 @@ public final class Checker implements Consumer<Entry> {
     for (Node node : tree.nodes()) {
       new ChildCounters(node, jump, verdict).check();
     }
+    new Refusals(transcript, tree, verdict).check();
     Guards guards = new Guards(transcript, tree, timeline, verdict);
     for (Session session : transcript.sessions()) {
       if (session.listedLateAfterAnImport) {

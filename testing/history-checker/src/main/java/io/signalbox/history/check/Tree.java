@@ -50,7 +50,7 @@ final class Tree {
   Tree(Transcript transcript, Writes writes, Verdict verdict) {
     this.writes = writes;
     this.verdict = verdict;
-    nodes.put("/", new Node("/", null));
+    List.of("/", "/zookeeper/quota").forEach(path -> nodes.put(path, new Node(path, null)));
     transcript.calls.stream()
         .flatMap(call -> call.request.steps().stream())
         .filter(step -> step.creates() && !step.isSequential())
@@ -76,7 +76,7 @@ final class Tree {
     transcript.notices.forEach(this::addClaim);
   }
 
-  /** All but the root, which was there before the history and has other users. */
+  /** All but the root and the quotas' parent, which were there before and have other users. */
   List<Node> nodes() {
     return nodes.values().stream().filter(node -> node.parent != null).toList();
   }

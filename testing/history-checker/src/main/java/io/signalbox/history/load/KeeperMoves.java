@@ -12,10 +12,11 @@ import java.util.random.RandomGenerator;
 record KeeperMoves(Caller caller, Moves moves, Paths paths, RandomGenerator random) {
   private static final int NO_LIMIT = 1000;
   private static final int MAX_READS = 4;
+  private static final int MAX_PIPELINE = 4;
 
   void makeOne(boolean hasKeepersMultiRead) {
     switch (random.nextInt(6)) {
-      case 0 -> caller.send(anyWrite());
+      case 0 -> pipeline();
       case 1 -> moves.sendMulti(caller, List.of(anyWrite()));
       case 2 -> sendGuarded(Step.checkNotExists(paths.flicker()));
       case 3 -> checkStat();
@@ -23,9 +24,31 @@ record KeeperMoves(Caller caller, Moves moves, Paths paths, RandomGenerator rand
       default -> {
         if (hasKeepersMultiRead) {
           multiRead();
+        } else {
+          // The others are not told which error it was.
+          moveJob();
         }
       }
     }
+  }
+
+  /** A server overlaps two writes, and batches more. */
+  private void pipeline() {
+    for (int count = random.nextInt(MAX_PIPELINE); count >= 0; count--) {
+      caller.send(anyWrite());
+    }
+  }
+
+  /** The create may need the room that the delete frees, and does not wait for it. */
+  private void moveJob() {
+    int from = random.nextInt(2);
+    String old = paths.job(from);
+    String next = paths.job(1 - from);
+    caller.send(random.nextBoolean() ? Step.delete(old, Step.ANY_VERSION) : Step.tryRemove(old));
+    caller.send(
+        random.nextBoolean()
+            ? Step.create(next, moves.tag(), Step.PERSISTENT)
+            : Step.createIfNotExists(next, moves.tag()));
   }
 
   private Step anyWrite() {

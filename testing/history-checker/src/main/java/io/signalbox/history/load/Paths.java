@@ -1,5 +1,6 @@
 package io.signalbox.history.load;
 
+import io.signalbox.history.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -39,6 +40,23 @@ record Paths(String root, int clients, RandomGenerator random) {
       paths.add(slots(client));
     }
     return paths;
+  }
+
+  /** The same for a subtree whose quota has room for two of its four {@linkplain #job jobs}. */
+  List<Step> quotaFixtures() {
+    String quota = "/zookeeper/quota" + root;
+    List<Step> steps = new ArrayList<>();
+    for (String path :
+        List.of(root + "/jobs", root + "/jobs/0", root + "/jobs/1", quota, quota + "/jobs")) {
+      steps.add(Step.create(path, path, Step.PERSISTENT));
+    }
+    steps.add(Step.create(quota + "/jobs/zookeeper_limits", "countHardLimit=5", Step.PERSISTENT));
+    return steps;
+  }
+
+  /** Writes in different directories of that subtree have only the quota in common. */
+  String job(int directory) {
+    return root + "/jobs/" + directory + "/" + random.nextInt(2);
   }
 
   /** A register that everybody writes and watches. */

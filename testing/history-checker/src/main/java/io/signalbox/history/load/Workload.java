@@ -83,7 +83,13 @@ public final class Workload {
   /** Builds the tree, starts the clients, and then says so. */
   public void start(Runnable onStarted) {
     List<Step> creates =
-        paths.fixtures().stream().map(path -> Step.create(path, path, Step.PERSISTENT)).toList();
+        new ArrayList<>(
+            paths.fixtures().stream()
+                .map(path -> Step.create(path, path, Step.PERSISTENT))
+                .toList());
+    if (withKeeperClients) {
+      creates.addAll(paths.quotaFixtures());
+    }
     doChores(
         creates,
         () -> {
