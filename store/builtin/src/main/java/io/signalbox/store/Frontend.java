@@ -88,7 +88,10 @@ final class Frontend {
     return new Incoming(link);
   }
 
-  /** Tells every client how the node stands. May be called from any loop. */
+  /**
+   * Tells every client how the node stands, once in a tick and seldom besides. May be called from
+   * any loop.
+   */
   void publish(
       NodeComponents components, Layout layout, Message.News news, Optional<Message.Gap> gap) {
     loop.execute(
@@ -97,6 +100,7 @@ final class Frontend {
           published = Optional.of(new Published(components, layout, news.encode()));
           clients.forEach(client -> tell(client, isNewLayout));
           gap.map(Message::encode).ifPresent(it -> clients.forEach(client -> client.write(it)));
+          clients.forEach(ClientLink::tick);
           workingClients = (int) clients.stream().filter(ClientLink::isWorking).count();
           if (isReady()) {
             early.forEach(Incoming::welcome);
