@@ -72,6 +72,23 @@ class TakingTurnsTest {
     assertThat(deaf.events().equals(created(4000, 8000))).as("it has had all, in order").isTrue();
   }
 
+  /** Their machines or the network are then swamped, and the others' pings would be late next. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void aCrowdIsToldMoreSlowlyIfSomeOfItCannotKeepUp(int stalled) {
+    List<Client> listeners = listeners(100);
+    listeners.subList(0, stalled).forEach(Client::stopReading);
+    // The others' kernels take all, as real ones do of a reader that keeps up.
+    listeners.subList(stalled, 100).forEach(Client::fallBehind);
+    listeners.subList(stalled, 100).forEach(Client::resumeReading);
+
+    writer.must(multi(times(1000, i -> create(path(i, 600), PERSISTENT))));
+    Duration sent = rig.now();
+    rig.await(() -> listeners.getLast().frames.size() == 1001);
+
+    assertThat(rig.now().minus(sent).compareTo(ofMillis(200)) > 0).isEqualTo(stalled > 0);
+  }
+
   @Test
   void aHerdOfOneShotWatchesPassesOverTheRestOfABurst() {
     List<Client> herd = IntStream.range(0, 200).mapToObj(_ -> rig.connect(0)).toList();

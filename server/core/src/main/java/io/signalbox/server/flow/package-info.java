@@ -1,11 +1,12 @@
 /**
- * Flow control: how clients share a server's memory and time. All of it is explained here.
+ * Flow control: how clients share a server's memory and time, by the rule in
+ * server/flow-control.md.
  *
  * <p><b>Memory.</b> A server never stops reading a socket for long, since only its frames show that
  * a client is alive. So it counts them instead. Each connection has one {@link Account} of the
- * bytes that it holds, in and out. When a loop's {@link Accounts} add up to too much, the worst
- * holder loses its connection. A large reply can wait, so it is made only when there is room for
- * it.
+ * bytes that it holds, in and out. When a loop's {@link Accounts} add up to too much, a crowd's
+ * newest calls are refused, and then the worst holder loses its connection. A large reply can wait,
+ * so it is made only when there is room for it.
  *
  * <p><b>Time.</b> Work waits in its loop's {@link Scheduler} before it has a read version, where
  * waiting costs nothing. In the store it would conflict more, and heartbeats would wait behind it.

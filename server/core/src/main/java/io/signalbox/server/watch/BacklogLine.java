@@ -3,6 +3,7 @@ package io.signalbox.server.watch;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.flow.Accounts;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * Where those of one loop's sessions that have more than a few events waiting take turns, for a
  * <i>slice</i> of them each. Together they get about as much of the loop as all its other work, and
  * its sockets and timers come between their turns. Sizes are the changes' weights.
+ *
+ * <p>If many of a crowd cannot take their turns, since their links are full or their pings late,
+ * the events are swamping their machines or the network. That would soon cost them their sessions,
+ * so the line then rests for most of the time.
  */
 final class BacklogLine {
   /** What a session may be told without a turn, and the least slice: some sixty events. */
@@ -30,39 +35,66 @@ final class BacklogLine {
 
   private static final long MAX_TASK_BYTES = 8 << 20;
 
+  /** Fewer swamp nothing that they share. */
+  private static final int MIN_CROWD = 64;
+
+  /** A crowd is swamped if over this part of it is stalled, and for a while afterwards. */
+  private static final int SWAMPED_DIVISOR = 128;
+
+  private static final long SWAMPED_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** The line then rests for so many times as long as it has worked. */
+  private static final int RESTS_A_TASK = 4;
+
   private final Loop loop;
   private final long roundBytes;
   private final Queue<Place> waiting = new ArrayDeque<>();
   private final Runnable giveTurns = this::giveTurns;
   private int places;
+  private int stalled;
+  private long swampedUntilNanos;
   private boolean isScheduled;
   private long yieldedNanos;
 
   BacklogLine(Loop loop, Accounts accounts) {
     this.loop = loop;
+    this.swampedUntilNanos = loop.nowNanos();
     // Each slow client's link holds up to two shares of this.
     this.roundBytes =
         Math.min(MAX_ROUND_BYTES, (accounts.limitBytes() - accounts.maxSharedBytes()) / 2);
   }
 
-  private void schedule() {
+  private void schedule(long restNanos) {
     isScheduled = true;
-    yieldedNanos = loop.nowNanos();
-    loop.executeNextTurn(giveTurns);
+    yieldedNanos = loop.nowNanos() + restNanos;
+    if (restNanos > 0) {
+      loop.schedule(Duration.ofNanos(restNanos), giveTurns);
+    } else {
+      loop.executeNextTurn(giveTurns);
+    }
   }
 
   private void giveTurns() {
     long othersBytes = (loop.nowNanos() - yieldedNanos) / NANOS_A_BYTE;
-    long leftBytes = Math.clamp(othersBytes, MIN_TASK_BYTES, MAX_TASK_BYTES);
-    while (leftBytes > 0 && waiting.poll() instanceof Place place) {
+    long maxBytes = Math.clamp(othersBytes, MIN_TASK_BYTES, MAX_TASK_BYTES);
+    long bytes = 0;
+    while (bytes < maxBytes && waiting.poll() instanceof Place place) {
       int share = Math.clamp(roundBytes / Math.max(1, places), FEW_BYTES, Link.MAX_UNSENT_BYTES);
-      leftBytes -= Math.min(share, MAX_SLICE_BYTES);
+      bytes += Math.min(share, MAX_SLICE_BYTES);
       place.takeTurn(share);
     }
     isScheduled = false;
     if (!waiting.isEmpty()) {
-      schedule();
+      schedule(isSwamped() ? RESTS_A_TASK * bytes * NANOS_A_BYTE : 0);
     }
+  }
+
+  private boolean isSwamped() {
+    long nowNanos = loop.nowNanos();
+    if (stalled > Math.ceilDiv(places, SWAMPED_DIVISOR)) {
+      swampedUntilNanos = nowNanos + SWAMPED_NANOS;
+    }
+    return places >= MIN_CROWD && swampedUntilNanos - nowNanos > 0;
   }
 
   /** A session's, from when it falls behind until it has caught up. */
@@ -76,6 +108,7 @@ final class BacklogLine {
     private int sliceBytes;
 
     private boolean isWaiting;
+    private boolean isStalled;
     private boolean isLimited;
     private boolean hasLeft;
 
@@ -90,7 +123,7 @@ final class BacklogLine {
         isWaiting = true;
         waiting.add(this);
         if (!isScheduled) {
-          schedule();
+          schedule(0);
         }
       }
     }
@@ -103,11 +136,18 @@ final class BacklogLine {
         isLimited = true;
         client.limitKernelBuffer(bytes);
       }
-      if (!hasLeft && client.hasSentAllBut(bytes)) {
+      boolean hasRoom = !hasLeft && client.hasSentAllBut(bytes);
+      if (hasRoom) {
         sliceBytes = Math.min(bytes, MAX_SLICE_BYTES);
         client.wake();
         sliceBytes = 0;
       }
+      setStalled(!hasLeft && !(hasRoom && client.isReady()));
+    }
+
+    private void setStalled(boolean is) {
+      stalled += (is ? 1 : 0) - (isStalled ? 1 : 0);
+      isStalled = is;
     }
 
     boolean hasSlice() {
@@ -123,6 +163,7 @@ final class BacklogLine {
 
     void leave() {
       hasLeft = true;
+      setStalled(false);
       places--;
     }
   }
