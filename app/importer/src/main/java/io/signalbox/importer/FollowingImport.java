@@ -5,7 +5,6 @@ import io.signalbox.data.access.BlockingStore;
 import io.signalbox.data.cutover.Load;
 import io.signalbox.data.cutover.Source;
 import io.signalbox.data.item.Item;
-import io.signalbox.data.snapshot.Inventory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -64,7 +63,7 @@ final class FollowingImport implements Source<IOException> {
     watch();
     List<Item> items = data.takeItems(report);
     data.takeWarnings().forEach(TransferReport::warn);
-    load.fill(Inventory.of(data.zxid(), items.iterator()), items.iterator(), 0);
+    load.fillFromZooKeeper(items, data.zxid());
   }
 
   /** Only the operator can stop ZooKeeper, so this keeps up with it until then. */

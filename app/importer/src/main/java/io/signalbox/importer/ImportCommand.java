@@ -156,7 +156,7 @@ public final class ImportCommand implements Runnable {
               data.takeWarnings().forEach(TransferReport::warn);
               requireStopped(data, files);
               requireLastWrite(data.zxid());
-              load.fill(Inventory.of(data.zxid(), items.iterator()), items.iterator(), 0);
+              load.fillFromZooKeeper(items, data.zxid());
             }
 
             @Override

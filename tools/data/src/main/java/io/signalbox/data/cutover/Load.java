@@ -50,9 +50,17 @@ public class Load implements Destination {
     take(it -> it.fill(items, aboveZxid));
   }
 
-  /** As {@link BulkLoad#update}. */
+  /** The same for ZooKeeper's items, all of whose quotas must bind here too. */
+  public void fillFromZooKeeper(List<Item> items, long zxid) {
+    Inventory expected = Inventory.of(zxid, items.iterator());
+    expected.requireQuotasWithinLimits();
+    fill(expected, items.iterator(), 0);
+  }
+
+  /** As {@link BulkLoad#update}, for ZooKeeper's items. */
   public void update(List<ItemChange> changes, long zxid) {
     take(it -> it.update(changes, zxid));
+    inventory().requireQuotasWithinLimits();
   }
 
   /** What the store holds, once it has been filled. */

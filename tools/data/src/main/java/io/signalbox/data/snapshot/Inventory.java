@@ -12,6 +12,7 @@ import io.signalbox.protocol.Handshake;
 import io.signalbox.server.recovery.TransferFailure;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.nodes.Acls;
+import io.signalbox.server.schema.nodes.Quotas;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ public final class Inventory {
   private final Hasher64 hasher = Hashing.komihash5_0();
   private final Map<Long, Item.Session> sessions = new LinkedHashMap<>();
   private final Map<Long, Integer> ephemeralsByOwner = new HashMap<>();
+  private final Set<String> quotaPaths = new HashSet<>();
   private long zxid;
   private long nodes;
   private long ephemerals;
@@ -82,6 +84,25 @@ public final class Inventory {
     }
   }
 
+  /**
+   * Throws {@link TransferFailure} if a store would pass over some quota. That is for ZooKeeper's
+   * items: a copy of a store must be taken as it is.
+   */
+  public void requireQuotasWithinLimits() {
+    if (quotaPaths.size() > Quotas.MAX_QUOTAS) {
+      throw new TransferFailure(
+          "cannot take %,d quotas, since only %,d are enforced: delete some under %s"
+              .formatted(quotaPaths.size(), Quotas.MAX_QUOTAS, Quotas.TREE));
+    }
+    for (String path : quotaPaths) {
+      if (path.length() > Quotas.MAX_PATH_CHARS) {
+        throw new TransferFailure(
+            "cannot take the quota on %.400s: its path has over %d characters"
+                .formatted(path, Quotas.MAX_PATH_CHARS));
+      }
+    }
+  }
+
   @Override
   public String toString() {
     return describeWithOnly(sessions.keySet());
@@ -123,6 +144,7 @@ public final class Inventory {
     switch (item) {
       case Item.Node node -> {
         nodes--;
+        Quotas.limitedBy(node.path()).ifPresent(quotaPaths::remove);
         children -= node.children();
         if (node.owner() != 0) {
           ephemerals--;
@@ -154,6 +176,7 @@ public final class Inventory {
         node,
         "it is newer than the rest, so a part of the log is missing");
     nodes++;
+    Quotas.limitedBy(node.path()).ifPresent(quotaPaths::add);
     children += node.children();
     if (node.owner() != 0) {
       ephemerals++;
