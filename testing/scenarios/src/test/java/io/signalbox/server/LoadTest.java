@@ -12,6 +12,7 @@ import static io.signalbox.server.Client.multi;
 import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.setAcl;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.contract.Store;
 import io.signalbox.data.item.Item;
@@ -23,7 +24,9 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.report.TreeSizeEstimator;
 import io.signalbox.server.schema.keys.ItemId;
+import io.signalbox.server.schema.nodes.Lifespan;
 import io.signalbox.server.schema.nodes.NodeCounts;
+import io.signalbox.server.schema.nodes.Quotas;
 import io.signalbox.server.schema.sessions.ExpiryIndex;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
@@ -403,6 +406,46 @@ class LoadTest {
   private static NodeCounts nodeCounts(Rig of) {
     TreeSizeEstimator.Size size = of.ask(of.server(0).admin()::treeSize).orElseThrow();
     return new NodeCounts(size.nodes(), size.ephemerals());
+  }
+
+  @Test
+  void aLoadWhoseStoreHasLostABatchIsNotOpened() {
+    Copy copy = new Copy(old).finish();
+    Loop loop = rig.clientLoop;
+    BulkLoad load = new BulkLoad(loop, rig.store.connect(loop), 1, copy.inventory(), _ -> {});
+    complete(load.fill(copy.items.values().iterator(), 0));
+    var importLock = ChangeStreamTest.blockingStore(rig, loop).tables().importLock();
+    rig.commit(into -> importLock.writeBatches(0, 0, into));
+
+    var opened = Copy.open(load);
+    rig.await(opened::isDone);
+
+    assertThat(opened.exceptionNow()).hasMessageContaining("has lost writes");
+  }
+
+  @Test
+  void aQuotaThatWouldBindNothingIsNamed() {
+    String path = "/" + "x".repeat(300);
+    Inventory inventory = new Copy(old).finish().inventory();
+    inventory.requireQuotasWithinLimits();
+    inventory.add(
+        new Item.Node(
+            Quotas.limitsNodeOf(path),
+            null,
+            Item.Node.builtIn("/").acl(),
+            0,
+            Lifespan.UNLIMITED,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0));
+
+    assertThatThrownBy(inventory::requireQuotasWithinLimits).hasMessageContaining(path);
   }
 
   private void updateToNow(BulkLoad load) {

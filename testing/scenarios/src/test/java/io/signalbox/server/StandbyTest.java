@@ -54,6 +54,19 @@ class StandbyTest {
   }
 
   @Test
+  void itStopsIfItsOwnStoreHasGoneBack() {
+    regions.start().catchUp();
+    StandbyTable.State earlier = regions.near().look(StandbyTable::state).orElseThrow();
+    client.must(create("/lost", PERSISTENT));
+    regions.catchUp();
+    regions.second.runFor(Duration.ofMillis(100));
+    regions.near().transact(StandbyTable::state, (_, into) -> StandbyTable.write(earlier, into));
+    client.must(create("/later", PERSISTENT));
+
+    assertThatThrownBy(regions::catchUp).hasMessageContaining("has lost writes");
+  }
+
+  @Test
   void aWriteThatFillsATransactionArrives() {
     regions.start().catchUp();
     client.must(

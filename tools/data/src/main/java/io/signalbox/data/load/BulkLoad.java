@@ -20,6 +20,7 @@ import io.signalbox.server.recovery.TransferAccess;
 import io.signalbox.server.recovery.TransferFailure;
 import io.signalbox.server.rules.Rule;
 import io.signalbox.server.rules.Rules;
+import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.WatchRows;
 import io.signalbox.server.schema.cluster.RuleTable;
@@ -63,7 +64,8 @@ public final class BulkLoad {
 
   private static final int SESSION_BYTES = 128;
 
-  private record Ending(ImportLock.State importLock, long lastOrder, Rules ordered) {}
+  private record Ending(
+      ImportLock.State importLock, long lastOrder, Rules ordered, boolean hasAllBatches) {}
 
   private record Turn(ImportLock.State importLock, long batches) {}
 
@@ -291,12 +293,14 @@ public final class BulkLoad {
             new Ending(
                 view.get(tables.importLock().state()),
                 view.get(RuleTable.lastOrder()),
-                Rules.in(view)),
+                Rules.in(view),
+                hasAllBatches(view)),
         ending -> {
           ImportLock.State importLock = ending.importLock;
           TransactionBuilder builder = new TransactionBuilder();
           if (importLock.isLocked() || importLock.loadedZxid() != expected.zxid()) {
             requireOwn(importLock, builder);
+            requireKept(ending.hasAllBatches);
             opening.write(id, expected.zxid(), tables, builder);
             if (expected.rules().orElse(null) instanceof Item.Rules loaded) {
               RuleTable.writeRules(merge(loaded, ending.ordered), builder);
@@ -323,6 +327,23 @@ public final class BulkLoad {
           "there is no room for the limits and bans of both this store and the backup: remove this store's, and restore again");
     }
     return bytes;
+  }
+
+  /** For a moment at which none is under way. It may miss. */
+  private boolean hasAllBatches(ReadView view) {
+    boolean hasAll = true;
+    for (int stream = 0; stream < STREAMS; stream++) {
+      hasAll &= view.get(tables.importLock().batches(stream)) >= batches[stream];
+    }
+    return hasAll;
+  }
+
+  /** A process that was paused through a loss has no other sign of it. */
+  private static void requireKept(boolean isKept) {
+    if (!isKept) {
+      throw new TransferFailure(
+          "the store has lost writes that it had confirmed, and will not be served: run this again");
+    }
   }
 
   private void requireOwn(ImportLock.State importLock, TransactionBuilder builder) {
@@ -382,6 +403,7 @@ public final class BulkLoad {
           turn -> {
             TransactionBuilder builder = new TransactionBuilder();
             requireOwn(turn.importLock, builder);
+            requireKept(turn.batches >= number - 1);
             if (turn.batches < number) {
               importLock.writeBatches(stream, number, builder);
               builder.addAll(batch);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Cuts some batches into the parts of a {@link Draft}, of which there is at least one, and reads
@@ -33,7 +34,7 @@ final class ReadAhead {
     final Draft.Part part;
     private final List<CompletableFuture<List<Node>>> portions = new ArrayList<>();
     private final long begunNanos = store.nowNanos();
-    private final CompletableFuture<Replica.Seen> looking = store.beginToLook(Replica.Seen::in);
+    private final CompletableFuture<Replica.Seen> looking = look.get();
 
     private Reading(List<Batch> batches) {
       List<NodeChange> changes = new ArrayList<>();
@@ -48,16 +49,22 @@ final class ReadAhead {
     /** At a version at which the part can commit now. */
     Replica.Seen look() {
       boolean isRecent = store.nowNanos() - begunNanos < MAX_VERSION_AGE.toNanos();
-      return store.await(isRecent ? looking : store.beginToLook(Replica.Seen::in));
+      return store.await(isRecent ? looking : look.get());
     }
   }
 
   private final BlockingStore store;
   private final Draft draft;
+  private final Supplier<CompletableFuture<Replica.Seen>> look;
   private final Deque<Reading> readings = new ArrayDeque<>();
   private List<Batch> rest;
 
-  ReadAhead(BlockingStore store, Draft draft, List<Batch> batches) {
+  ReadAhead(
+      BlockingStore store,
+      Draft draft,
+      List<Batch> batches,
+      Supplier<CompletableFuture<Replica.Seen>> look) {
+    this.look = look;
     this.store = store;
     this.draft = draft;
     this.rest = batches;

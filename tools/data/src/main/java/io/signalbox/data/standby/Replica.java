@@ -13,6 +13,7 @@ import io.signalbox.server.schema.cluster.StandbyTable.State;
 import io.signalbox.server.schema.cluster.StandbyTable.Unfinished;
 import io.signalbox.server.schema.cluster.StoredFormat;
 import io.signalbox.server.schema.events.NodeChange;
+import io.signalbox.server.schema.events.StreamPosition;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.keys.TransactionBuilder;
 import io.signalbox.server.schema.sessions.ImportLock;
@@ -61,13 +62,24 @@ final class Replica {
   private static final int QUOTA_STEPS = 32;
 
   /** What its transactions rest on. */
-  record Seen(long version, int format, ImportLock.State importLock, Optional<State> state) {
+  record Seen(
+      long version,
+      int format,
+      ImportLock.State importLock,
+      Optional<State> state,
+      StreamPosition confirmed) {
     static Seen in(ReadView view) {
+      return in(view, StreamPosition.START);
+    }
+
+    /** The position had committed before the view's version was asked for. */
+    static Seen in(ReadView view, StreamPosition confirmed) {
       return new Seen(
           view.version(),
           StoredFormat.check(view).orElse(0),
           view.get(view.tables().importLock().state()),
-          StandbyTable.state(view));
+          StandbyTable.state(view),
+          confirmed);
     }
   }
 
@@ -213,7 +225,8 @@ final class Replica {
       UnaryOperator<State> end,
       Consumer<TransactionBuilder> last)
       throws Contradiction {
-    for (ReadAhead parts = new ReadAhead(reads, draft, batches); parts.hasNext(); ) {
+    for (ReadAhead parts = new ReadAhead(reads, draft, batches, () -> beginToLook(reads));
+        parts.hasNext(); ) {
       ReadAhead.Reading current = parts.next();
       List<TransactionBuilder> transactions = new ArrayList<>();
       fold(current, latestMillis, transactions);
@@ -264,7 +277,7 @@ final class Replica {
    */
   void commit(State next, Consumer<TransactionBuilder> more) {
     flush();
-    Seen seen = store.look(Seen::in);
+    Seen seen = store.await(beginToLook(store));
     TransactionBuilder builder = new TransactionBuilder(false);
     more.accept(builder);
     state = next;
@@ -282,7 +295,7 @@ final class Replica {
     }
     flush();
     if (!transactions.isEmpty()) {
-      send(transactions, store.beginToLook(Seen::in));
+      send(transactions, beginToLook(store));
     }
     flush();
   }
@@ -296,7 +309,7 @@ final class Replica {
     Runnable sendChain =
         () -> {
           flush();
-          send(chain.stream().map(this::finish).toList(), store.beginToLook(Seen::in));
+          send(chain.stream().map(this::finish).toList(), beginToLook(store));
           chain.clear();
         };
     source.accept(
@@ -439,9 +452,17 @@ final class Replica {
         });
   }
 
+  private CompletableFuture<Seen> beginToLook(BlockingStore handle) {
+    StreamPosition confirmed = durable().position();
+    return handle.beginToLook(view -> Seen.in(view, confirmed));
+  }
+
   private Seen requireOwn(Seen seen) {
     if (seen.importLock.loader() != loader) {
       throw takenOver();
+    } else if (seen.state.filter(it -> it.position().isBefore(seen.confirmed)).isPresent()) {
+      // The next transaction would overwrite the only sign of that.
+      throw new TransferFailure("the standby's store has lost writes that it had confirmed");
     }
     format = seen.format;
     return seen;
