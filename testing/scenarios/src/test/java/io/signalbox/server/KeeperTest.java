@@ -37,6 +37,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.runtime.Release;
+import io.signalbox.server.config.ClientLimits;
+import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.schema.cluster.StoredFormat;
 import io.signalbox.wireclient.Extensions.Details;
 import io.signalbox.wireclient.Op;
@@ -75,8 +77,8 @@ class KeeperTest {
   @Test
   void theFlagsCanBeReadButNeitherChangedNorSeenInTheRoot() {
     assertThat(other.call(get(FLAGS, false)).read(new GetDataResponse()).getData())
-        .containsExactly(0xff, 0xfc);
-    assertThat(other.call(get("/keeper/api_version", false)).text()).isEqualTo("3");
+        .containsExactly(0xbb, 0xfc);
+    assertThat(other.call(get("/keeper/api_version", false)).text()).isEqualTo("1");
     assertThat(other.call(list("/keeper", false)).children()).hasSize(2);
     assertThat(other.call(list("/", false)).children()).containsExactly("zookeeper");
     assertThat(other.call(get("/keeper/availability_zone", false)).error()).isEqualTo(NO_NODE);
@@ -91,6 +93,18 @@ class KeeperTest {
                 removeRecursive("/keeper", 9)))
         .containsOnly(BAD_ARGUMENTS);
     other.must(create("/keepers", PERSISTENT), get(FLAGS, true), create("/keeper", SEQUENTIAL));
+  }
+
+  @Test
+  void theMultiReadIsOfferedOnlyIfTheOperatorAsks() {
+    ServerSettings usual = ServerSettings.DEFAULTS;
+    var limits = new ClientLimits(9, 9, usual.limits().memory(), true);
+    rig.server(1).server().reload(usual.secrets(), limits, usual.audit());
+    rig.runFor(Duration.ofMillis(100));
+
+    assertThat(other.call(get(FLAGS, false)).read(new GetDataResponse()).getData())
+        .containsExactly(0xff, 0xfc);
+    assertThat(other.call(get("/keeper/api_version", false)).text()).isEqualTo("3");
   }
 
   @Test

@@ -71,5 +71,19 @@ public final class ClientSettings {
           "3s",
           "How long a container node stays after its last child has gone.");
 
+  /**
+   * Spares ClickHouse a frame for each znode that it reads, and lets it use the features that
+   * insist on it. It is off because a query then fails whose read is past a limit. Turn it on for
+   * those features, if no table is so large. See
+   * journal/bugs/clients/bug-clickhouse-could-not-read-a-large-table.md.
+   */
+  public static final Setting<Boolean> CLICKHOUSE_MULTI_READ =
+      Setting.reloadable(
+          "clickhouse.multi-read",
+          Values::flag,
+          "false",
+          "Offers the multi read to ClickHouse's new sessions. Replicated refreshable views need it,"
+              + " but a query then fails that reads over 16 MB, or too many paths for one request.");
+
   private ClientSettings() {}
 }

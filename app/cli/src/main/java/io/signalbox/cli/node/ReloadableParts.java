@@ -45,7 +45,8 @@ final class ReloadableParts {
     return new ClientLimits(
         configuration.get(ClientSettings.SESSION_MAX_WATCHES),
         configuration.get(ClientSettings.SERVER_MAX_HANDSHAKES),
-        MemoryShares.ofHeap(NodeMemory.heapOfServer()));
+        MemoryShares.ofHeap(NodeMemory.heapOfServer()),
+        configuration.get(ClientSettings.CLICKHOUSE_MULTI_READ));
   }
 
   AuditLog audit() {

@@ -39,7 +39,12 @@ final class HeavyRead {
 
   /** It is immutable, so any loop can execute it. */
   record Question(
-      List<Call> calls, long session, Credentials credentials, VersionSkips skips, int format) {
+      List<Call> calls,
+      long session,
+      Credentials credentials,
+      VersionSkips skips,
+      int format,
+      boolean offersMultiRead) {
     /** Equal only for questions whose large replies are one object. */
     Object common() {
       Request first = calls.getFirst().request();
@@ -48,13 +53,13 @@ final class HeavyRead {
 
     Question cutShort() {
       List<Call> few = calls.subList(0, Math.min(calls.size(), Account.FEW_CALLS));
-      return new Question(few, session, credentials, skips, format);
+      return new Question(few, session, credentials, skips, format, offersMultiRead);
     }
 
     /** The replies to the first of the calls. It may miss. */
     List<Reply> execute(ReadView view) {
       Caller caller = new Caller(session, credentials);
-      Tree tree = Tree.of(view, skips, format);
+      Tree tree = Tree.of(view, skips, format, offersMultiRead);
       calls.forEach(call -> operationOf(call).want(tree));
       List<Reply> replies = new ArrayList<>(calls.size());
       long bytes = 0;
@@ -98,7 +103,12 @@ final class HeavyRead {
   private Question ask(List<Call> calls) {
     TailView tail = context.tail();
     return new Question(
-        calls, step.session(), step.credentials(), tail.versionSkips(), tail.format());
+        calls,
+        step.session(),
+        step.credentials(),
+        tail.versionSkips(),
+        tail.format(),
+        context.settings().limits().offersMultiRead());
   }
 
   /** Whether a step answers another call, after replies of this size. */

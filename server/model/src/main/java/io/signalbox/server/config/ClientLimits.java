@@ -6,8 +6,10 @@ package io.signalbox.server.config;
  * @param watches that one session holds, or has lately held
  * @param handshakes connections to one server that have not yet sent a whole frame
  * @param memory that all the clients of one server may make it use
+ * @param offersMultiRead whether ClickHouse is told to send its reads as one, however large
  */
-public record ClientLimits(int watches, int handshakes, MemoryShares memory) {
+public record ClientLimits(
+    int watches, int handshakes, MemoryShares memory, boolean offersMultiRead) {
   /**
    * A cache of a large tree holds a watch on each node, and a dead server's clients all arrive at
    * once.
@@ -21,7 +23,11 @@ public record ClientLimits(int watches, int handshakes, MemoryShares memory) {
     }
   }
 
+  public ClientLimits(int watches, int handshakes, MemoryShares memory) {
+    this(watches, handshakes, memory, false);
+  }
+
   public ClientLimits withMemory(MemoryShares other) {
-    return new ClientLimits(watches, handshakes, other);
+    return new ClientLimits(watches, handshakes, other, offersMultiRead);
   }
 }

@@ -30,21 +30,19 @@ public final class KeeperNodes {
    * Stat, try remove, list with Stats and data, list recursive, create with a time to live,
    * containers.
    */
-  private static final byte[] FLAGS = {(byte) 0b1111_1111, (byte) 0b1111_1100};
+  private static final byte[] ALL_FLAGS = {(byte) 0b1111_1111, (byte) 0b1111_1100};
 
-  /** What older clients read. It stands for the first three flags. */
-  private static final byte[] API_VERSION = "3".getBytes(UTF_8);
+  /**
+   * All but the multi read and its watches. ClickHouse does not split one by bytes, so no limit on
+   * it lets through every table that its single reads do
+   * (journal/bugs/clients/bug-clickhouse-could-not-read-a-large-table.md).
+   */
+  private static final byte[] USUAL_FLAGS = {(byte) 0b1011_1011, (byte) 0b1111_1100};
 
   private static final List<String> NAMES = List.of("api_version", "feature_flags");
 
-  private static final Map<String, Node> NODES =
-      Map.of(
-          TOP,
-          Nodes.readOnly(new byte[0], NAMES.size()),
-          TOP + "/api_version",
-          Nodes.readOnly(API_VERSION, 0),
-          FLAGS_PATH,
-          Nodes.readOnly(FLAGS, 0));
+  private static final Map<String, Node> USUAL = nodes(USUAL_FLAGS, "1");
+  private static final Map<String, Node> WITH_MULTI_READ = nodes(ALL_FLAGS, "3");
 
   /** A write at or below them. */
   record Guarded(Operation write) implements Operation {
@@ -69,6 +67,17 @@ public final class KeeperNodes {
 
   private KeeperNodes() {}
 
+  /** Older clients read only the version, which stands for so many of the first flags. */
+  private static Map<String, Node> nodes(byte[] flags, String apiVersion) {
+    return Map.of(
+        TOP,
+        Nodes.readOnly(new byte[0], NAMES.size()),
+        TOP + "/api_version",
+        Nodes.readOnly(apiVersion.getBytes(UTF_8), 0),
+        FLAGS_PATH,
+        Nodes.readOnly(flags, 0));
+  }
+
   static boolean cover(String path) {
     return Paths.isAtOrUnder(path, TOP);
   }
@@ -92,11 +101,11 @@ public final class KeeperNodes {
 
   /** The one at this path, if they stand in for whatever is stored there. It may miss. */
   public static Optional<Node> servedAt(String path, Tree tree) {
-    return areServedAt(path, tree) ? Optional.of(node(path)) : Optional.empty();
+    return areServedAt(path, tree) ? Optional.of(node(path, tree)) : Optional.empty();
   }
 
-  static Node node(String path) {
-    return NODES.getOrDefault(path, Node.NONE);
+  static Node node(String path, Tree tree) {
+    return (tree.offersMultiRead() ? WITH_MULTI_READ : USUAL).getOrDefault(path, Node.NONE);
   }
 
   static List<String> childrenOf(String path) {

@@ -21,13 +21,22 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class Tree implements Read.Source permits TreeTransaction, Tree.Stored {
   /** The tree that the read view holds. It keeps nothing, so it costs a read nothing to make. */
   public static Tree of(ReadView view, VersionSkips skips, int format) {
-    return new Stored(view, skips, format);
+    return of(view, skips, format, false);
+  }
+
+  public static Tree of(ReadView view, VersionSkips skips, int format, boolean offersMultiRead) {
+    return new Stored(view, skips, format, offersMultiRead);
   }
 
   public abstract ReadView view();
 
   /** The cluster's, which tells what all its servers can do. */
   abstract int format();
+
+  /** Whether the {@link KeeperNodes} say so. No read of those is ever among writes. */
+  boolean offersMultiRead() {
+    return false;
+  }
 
   public final Tables tables() {
     return view().tables();
@@ -47,7 +56,7 @@ public abstract sealed class Tree implements Read.Source permits TreeTransaction
   /** All of the node at any string, as a read finds it. */
   final Node visible(String path) {
     return KeeperNodes.areServedAt(path, this)
-        ? KeeperNodes.node(path)
+        ? KeeperNodes.node(path, this)
         : node(path, Aspect.EVERYTHING);
   }
 
@@ -125,8 +134,10 @@ public abstract sealed class Tree implements Read.Source permits TreeTransaction
     private final ReadView view;
     private final VersionSkips skips;
     private final int format;
+    private final boolean offersMultiRead;
 
-    private Stored(ReadView view, VersionSkips skips, int format) {
+    private Stored(ReadView view, VersionSkips skips, int format, boolean offersMultiRead) {
+      this.offersMultiRead = offersMultiRead;
       this.format = format;
       this.view = view;
       this.skips = skips;
@@ -135,6 +146,11 @@ public abstract sealed class Tree implements Read.Source permits TreeTransaction
     @Override
     public VersionSkips versionSkips() {
       return skips;
+    }
+
+    @Override
+    boolean offersMultiRead() {
+      return offersMultiRead;
     }
 
     @Override

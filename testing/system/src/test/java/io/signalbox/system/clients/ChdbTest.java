@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,6 +79,7 @@ class ChdbTest {
             1,
             "--tls",
             "--set=server.allow-plaintext=true",
+            "--set=clickhouse.multi-read=true",
             "--set=audit.dir=" + directory);
     audit = directory.resolve("audit-" + cluster.address(1).getPort() + ".log");
   }
@@ -105,18 +107,8 @@ class ChdbTest {
             CONFIGURATION.formatted(port, tls, compression, longXids, tracing, keys, name));
     int linesBefore = Files.readAllLines(audit).size();
 
-    Path errors = home.resolve("errors");
-    ProcessBuilder node =
-        command("node", Programs.SOURCES.resolve("chdb.js"), home.resolve("data"), file)
-            .redirectErrorStream(false)
-            .redirectError(errors.toFile())
-            .redirectInput(
-                Files.writeString(home.resolve("sql"), STATEMENTS.formatted(name)).toFile());
-    node.environment().put("NODE_PATH", MODULES.toString());
-
-    assertThat(Transcript.of(node.start()).lines())
-        .as(Files.readString(errors))
-        .containsExactly("1000\t499500", "2", "1600000", "10", "2", "2");
+    assertAnswers(
+        home, file, STATEMENTS.formatted(name), "1000\t499500", "2", "1600000", "10", "2", "2");
     Eventually.holds(
         () -> {
           List<String> lines = Files.readAllLines(audit).stream().skip(linesBefore).toList();
@@ -125,5 +117,44 @@ class ChdbTest {
           // It would quietly connect again, without compression or after a bad reply.
           assertThat(lines).filteredOn(it -> it.contains("createSession")).hasSize(1);
         });
+  }
+
+  /** As one multi read, the first would be too long a request, and the second too long a reply. */
+  @Test
+  void byDefaultItReadsTablesOfManyRowsAndOfLargeOnes(@TempDir Path home) throws Exception {
+    String create =
+        "CREATE TABLE %1$s (k UInt64, v String) ENGINE = KeeperMap('/%1$s') PRIMARY KEY k\n";
+    String insert = "INSERT INTO %s SELECT number + %d, repeat('x', %d) FROM numbers(%d)\n";
+    String sum = "SELECT sum(length(v)) FROM %s SETTINGS max_threads = 1, keeper_max_retries = 0\n";
+    var statements = new StringBuilder(create.formatted("many") + create.formatted("large"));
+    for (int i = 0; i < 25; i++) {
+      statements.append(insert.formatted("many", 2000 * i, 1, 2000));
+      statements.append(insert.formatted("large", 4 * i, 200_000, 4));
+    }
+    statements.append(sum.formatted("many")).append(sum.formatted("large"));
+
+    try (LocalCluster usual = LocalCluster.up(home.resolve("cluster"), 1, 1)) {
+      Path keys = cluster.directory().resolve("tls/client-local");
+      String configuration =
+          CONFIGURATION.formatted(usual.address(1).getPort(), 0, 0, 0, 0, keys, "usual");
+      Path file = Files.writeString(home.resolve("config.xml"), configuration);
+
+      assertAnswers(home, file, statements.toString(), "50000", "20000000");
+    }
+  }
+
+  private static void assertAnswers(
+      Path home, Path configuration, String statements, String... answers) throws Exception {
+    Path errors = home.resolve("errors");
+    ProcessBuilder node =
+        command("node", Programs.SOURCES.resolve("chdb.js"), home.resolve("data"), configuration)
+            .redirectErrorStream(false)
+            .redirectError(errors.toFile())
+            .redirectInput(Files.writeString(home.resolve("sql"), statements).toFile());
+    node.environment().put("NODE_PATH", MODULES.toString());
+
+    assertThat(Transcript.of(node.start()).lines())
+        .as(Files.readString(errors))
+        .containsExactly(answers);
   }
 }
