@@ -120,7 +120,11 @@ class BlameTest implements Client.Owner {
     writeWhile(16, true, () -> {});
 
     assertThat(causes()).containsOnlyKeys(Cause.CONTENTION);
-    assertThat(slowOn(0).slowest()).extracting(SlowRequest::path).containsOnly("/shared/n-");
+    // Chance decides which server's clients lose the races.
+    assertThat(List.of(slowOn(0), slowOn(1)))
+        .flatMap(SlowQuery.Answer::slowest)
+        .extracting(SlowRequest::path)
+        .containsOnly("/shared/n-");
   }
 
   @Test
