@@ -383,7 +383,8 @@ final class NettyLink extends LinkOutput {
   /** From now on all passes through Netty, and the first frame comes again, translated. */
   private void translate(Dialect dialect, ByteBuf rest) {
     bare = null;
-    translator = new Translator(dialect, () -> loop.runGuarded(this::reportUnfinished));
+    translator =
+        new Translator(dialect, loop.events(), () -> loop.runGuarded(this::reportUnfinished));
     ChannelPipeline pipeline = socket().pipeline();
     pipeline.addBefore(pipeline.context(Events.class).name(), null, translator);
     translator.begin(rest);
@@ -447,9 +448,9 @@ final class NettyLink extends LinkOutput {
       boolean mayGoOn = loop.events().noteRead(input.readableBytes());
       loop.runGuarded(() -> read(input));
       input.release();
-      // What a closed link's peer still sends may be as long as any frame.
+      // What a closed link's peer still sends may be as long as any frame, and so may a dialect's.
       boolean mustWait =
-          (closed || reader.missingBytes() > LONG_FRAME_BYTES)
+          (closed || translator != null || reader.missingBytes() > LONG_FRAME_BYTES)
               && !loop.events().hasRoomForLongFrames();
       if (mustWait
           && isInLine

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a {@link Dialect} between a link and its socket. Input may expand a hundredfold, so the link
- * gets it in pieces of the size of a read, and only while it would read from the socket.
+ * gets it in pieces of the size of a read, and only while it would read from the socket. The time
+ * that a piece took counts towards the loop's turn, however little came of it.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A write keeps its promise.
 final class Translator extends ChannelDuplexHandler {
@@ -25,6 +26,7 @@ final class Translator extends ChannelDuplexHandler {
   private static final int MAX_LAST_BYTES = 6 << 20;
 
   private final Dialect dialect;
+  private final EventLoop events;
   private final Runnable onHeld;
   private @Nullable ChannelHandlerContext context;
 
@@ -38,7 +40,8 @@ final class Translator extends ChannelDuplexHandler {
   /**
    * @param onHeld runs when {@link #heldBytes} may have changed
    */
-  Translator(Dialect dialect, Runnable onHeld) {
+  Translator(Dialect dialect, EventLoop events, Runnable onHeld) {
+    this.events = events;
     this.dialect = dialect;
     this.onHeld = onHeld;
   }
@@ -113,7 +116,9 @@ final class Translator extends ChannelDuplexHandler {
           passed += bytes;
           here.fireChannelRead(plain.readRetainedSlice(bytes));
         } else {
+          long beganNanos = System.nanoTime();
           ByteBuffer next = dialect.nextReceived();
+          events.noteTranslated(System.nanoTime() - beganNanos);
           hasMore = next != null;
           plain = next == null ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(next);
         }

@@ -11,12 +11,14 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,12 +28,16 @@ import org.junit.jupiter.api.Timeout;
 class TranslatorTest {
   private static final int FRAME_BYTES = 100_000;
 
+  /** It takes milliseconds to become a frame of one byte, which pauses nothing. */
+  private static final byte COSTLY = -2;
+
   private final BlockingQueue<Throwable> broken = new LinkedBlockingQueue<>();
   private final NettyRuntime host = new NettyRuntime(broken::add);
   private final Loop loop = host.newLoop("test");
   private final AtomicInteger expanded = new AtomicInteger();
   private final BlockingQueue<Byte> frames = new LinkedBlockingQueue<>();
   private final CompletableFuture<Link> accepted = new CompletableFuture<>();
+  private final CompletableFuture<Void> costly = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final Network.Listener listener =
       host.network()
@@ -83,6 +89,21 @@ class TranslatorTest {
   }
 
   @Test
+  void inputThatIsCostlyButGivesLittleLetsTheLoopDoOtherWork() throws Exception {
+    try (Socket socket = connect()) {
+      byte[] input = new byte[200];
+      Arrays.fill(input, COSTLY);
+      socket.getOutputStream().write(input);
+      costly.join();
+
+      assertThat(CompletableFuture.supplyAsync(expanded::get, loop).join()).isLessThan(100);
+      for (int frame = 0; frame < input.length; frame++) {
+        assertThat(frames.take()).isEqualTo(COSTLY);
+      }
+    }
+  }
+
+  @Test
   void nonsenseClosesTheLink() throws Exception {
     try (Socket socket = connect()) {
       socket.getOutputStream().write(-1);
@@ -104,7 +125,7 @@ class TranslatorTest {
     return new Link.Receiver() {
       @Override
       public void onFrame(ByteBuffer frame) {
-        link.setReading(false);
+        link.setReading(frame.get(frame.position()) == COSTLY);
         frames.add(frame.get());
       }
 
@@ -133,6 +154,11 @@ class TranslatorTest {
         throw new IOException("nonsense");
       }
       expanded.incrementAndGet();
+      if (next == COSTLY) {
+        costly.complete(null);
+        LockSupport.parkNanos(10_000_000);
+        return ByteBuffer.allocate(Integer.BYTES + 1).putInt(1).put(next).clear();
+      }
       return ByteBuffer.allocate(Integer.BYTES + FRAME_BYTES).putInt(FRAME_BYTES).put(next).clear();
     }
 
