@@ -101,6 +101,23 @@ class RemoveRecursiveTest {
     assertThat(other.call(listRecursive("/t", 9)).children()).containsExactly("/t/new");
   }
 
+  /** Each of these steps looks at all the names that the directory has had. */
+  @Test
+  void aMultiThatRemovesOneDirectoryAgainAndAgainIsRefusedBeforeItTakesLong() {
+    client.makeDirectory("/m", 2000);
+    List<Op> steps = new ArrayList<>(List.of(removeRecursive("/m", 10_000)));
+    for (int round = 0; round < 1000; round++) {
+      steps.add(create("/m", PERSISTENT));
+      steps.add(create("/m/x", PERSISTENT));
+      steps.add(removeRecursive("/m", 10));
+    }
+
+    List<Integer> errors = client.call(multi(steps.toArray(Op[]::new))).stepErrors();
+
+    assertThat(errors.subList(0, 600)).anyMatch(error -> error == BAD_ARGUMENTS.code());
+    assertThat(client.call(exists("/m", false)).stat().getNumChildren()).isEqualTo(2000);
+  }
+
   @Test
   void aChildThatComesBeforeTheCommitGoesToo() {
     client.make("/t", "/t/a");

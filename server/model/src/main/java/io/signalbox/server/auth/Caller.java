@@ -17,6 +17,9 @@ public final class Caller {
   /** The {@link #effort} that one step may take: 64 of the longest ACLs, or some 0.1 s. */
   public static final long MAX_EFFORT = 4 << 20;
 
+  /** What it takes to build a child's path and look it up. */
+  public static final int EFFORT_OF_A_NAME = 16;
+
   /** To compare an entry with this many ids costs about as much as to read it. */
   private static final int IDS_A_PASS = 16;
 
@@ -67,7 +70,7 @@ public final class Caller {
                     }));
   }
 
-  /** Counts other work that its rights took, in the same unit. */
+  /** Counts other work that it has caused, in the same unit. */
   public void addEffort(long more) {
     effort += more;
   }

@@ -111,7 +111,9 @@ record RemoveRecursive(Request.RemoveRecursive request) implements Operation {
         if (count > limit || depth == MAX_LEVELS) {
           return tooMany();
         }
-        parents.subList(listed, parents.size()).forEach(it -> found.addAll(txn.peekAtChildren(it)));
+        parents
+            .subList(listed, parents.size())
+            .forEach(it -> found.addAll(txn.peekAtChildren(it, caller)));
         found.subList(next, found.size()).forEach(child -> want(child, txn.wants()));
         if (txn.view().misses() != misses || txn.view().isOverweight()) {
           return ErrorCode.NOT_EMPTY;

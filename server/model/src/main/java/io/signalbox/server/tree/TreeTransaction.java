@@ -543,13 +543,17 @@ public final class TreeTransaction extends Tree {
     return entry(path) instanceof PathEntry entry ? entry.node : Node.NONE;
   }
 
-  /** Likewise the paths of the children of a node that has been looked at. It may miss. */
-  List<String> peekAtChildren(String path) {
+  /**
+   * Likewise the paths of the children of a node that has been looked at. It may miss. The caller
+   * is charged for each name, since a multi can have the same ones looked at again and again.
+   */
+  List<String> peekAtChildren(String path, Caller caller) {
     newNodes = newNodes == null ? new NewNodes(entries) : newNodes;
     List<String> paths = new ArrayList<>(newNodes.under(path));
     if (touched(path).stored.children().count() > 0) {
       allChildren(path).forEach(it -> paths.add(Paths.child(path, it)));
     }
+    caller.addEffort((long) Caller.EFFORT_OF_A_NAME * paths.size());
     paths.removeIf(child -> entries.find(child) instanceof PathEntry it && !it.node.exists());
     return paths;
   }
