@@ -21,7 +21,7 @@ Each error that a server sends, by each client's table of names:
 | -124, no login | Known | `NOAUTH` | Its first read is refused, before it has shown what it is. | It stops. |
 | -125, hard quota | Known | `SYSTEMERROR` | `SYSTEMERROR`, where its query hung | It stops. |
 
-**Still open.** kazoo 2.8 sends the same bytes as Java until it is refused, and Java's programs are promised the last three errors. ZooKeeper stops kazoo with the same ones. Its process lives on, but its client must be started again.
+**Still open.** kazoo 2.8 sends the same bytes as Java until it is refused, and Java's programs are promised the last three errors. ZooKeeper stops kazoo with the same ones. Its process lives on, but its client must be started again. `RequiredLoginTest.anOldKazooIsRefusedWithAnErrorThatItKnows` is expected to fail.
 
 **Cost.** A Go or Node.js client without a login learns so 2 s later.
 

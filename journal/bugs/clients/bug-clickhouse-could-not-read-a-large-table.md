@@ -18,6 +18,7 @@
 **Fix.** The flags leave out the multi read and its watches, and `api_version` is 1. The request is still served, and `clickhouse.multi-read` offers it.
 
 **Cost.** By ClickHouse's source and messages, replicated refreshable views and transactions refuse to work without the flag, so whoever has begun to use them on 0.6.0 must set it. Neither was run.
+A query of 20,000 small rows took 261 to 484 ms, with a median of 334, against 152 to 256 and 200 with the multi read. Those are nine queries each, on three cores of a busy machine.
 Clients that read only `api_version` lose check not exists too.
 
 **Tests.** `ChdbTest.byDefaultItReadsTablesOfManyRowsAndOfLargeOnes`, and `KeeperTest.theMultiReadIsOfferedOnlyIfTheOperatorAsks`.

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server with auth.require-login serves nothing before a login, and all as ever after it. */
 class RequiredLoginTest {
@@ -205,6 +206,16 @@ class RequiredLoginTest {
     assertThat(reply.zxid()).isEqualTo(seen);
     assertThat(rig.now().minus(asked)).isLessThan(Duration.ofSeconds(3));
     rig.await(() -> !node.isConnected());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "kazoo 2.8 sends the same bytes as Java, which is promised ZooKeeper's error",
+      withExceptions = AssertionError.class)
+  void anOldKazooIsRefusedWithAnErrorThatItKnows() {
+    ErrorCode error = rig.connect(0).call(Client.get("/", false)).error();
+
+    assertThat(error).isEqualTo(error.older());
   }
 
   private Client shortHandshake() {
