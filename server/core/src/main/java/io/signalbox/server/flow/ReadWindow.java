@@ -16,7 +16,7 @@ public final class ReadWindow {
   static final Duration URGENT_WAIT = Duration.ofMillis(120);
 
   private static final int LEAST_QUERIES = 8;
-  private static final int FIRST_QUERIES = 64;
+  private static final int FIRST_QUERIES = 32;
   private static final int MOST_QUERIES = 16_384;
 
   /** Added in each round, so that windows which see the same wait come to the same size. */
@@ -31,7 +31,7 @@ public final class ReadWindow {
   /** What is slow to change moves by this part of the difference in each round. */
   private static final int SMOOTHING = 8;
 
-  /** A query that takes so many times too long is stuck, on a part of the store that is out. */
+  /** A query that takes so many times too long may be stuck, on a part of the store that is out. */
   private static final int STUCK_FACTOR = 6;
 
   private final long leastToleratedNanos;
@@ -58,7 +58,7 @@ public final class ReadWindow {
     return size;
   }
 
-  /** After so long a query takes no room, or it would hold up those that the store can answer. */
+  /** A stuck query must take no room, or it would hold up those that the store can answer. */
   public long stuckNanos() {
     return STUCK_FACTOR * (baseNanos + toleratedNanos());
   }

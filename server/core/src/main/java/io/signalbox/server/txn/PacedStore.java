@@ -50,6 +50,10 @@ final class PacedStore extends ForwardingStore {
   /** Of the reads that have a version, or have asked for one. */
   private long queriesUnsent;
 
+  /** When the portion that was answered last had been sent. */
+  private long answeredSentNanos;
+
+  private long triedNanos;
   private long arrivals;
   private boolean isCheckScheduled;
 
@@ -61,6 +65,8 @@ final class PacedStore extends ForwardingStore {
     this.loop = loop;
     this.window = window;
     this.onVersion = onVersion;
+    this.answeredSentNanos = loop.nowNanos();
+    this.triedNanos = answeredSentNanos;
   }
 
   @Override
@@ -81,9 +87,7 @@ final class PacedStore extends ForwardingStore {
     if (underWay.isEmpty()) {
       window.noteEmpty(nowNanos);
     }
-    while (!underWay.isEmpty() && nowNanos - underWay.getFirst().sentNanos >= window.stuckNanos()) {
-      queriesUnderWay -= underWay.removeFirst().count;
-    }
+    forgetStuck(nowNanos);
     while (queriesUnderWay < window.size() && dated.peek() instanceof Read read) {
       read.sendPortion(nowNanos);
     }
@@ -97,6 +101,19 @@ final class PacedStore extends ForwardingStore {
     if (hasWaiting && !isCheckScheduled) {
       isCheckScheduled = true;
       loop.schedule(Duration.ofNanos(window.stuckNanos() / PORTIONS), this::check);
+    }
+  }
+
+  /** Slow ones may only be in a long line. Unless others pass them, one goes to find that out. */
+  private void forgetStuck(long nowNanos) {
+    while (!underWay.isEmpty() && nowNanos - underWay.getFirst().sentNanos >= window.stuckNanos()) {
+      if (underWay.getFirst().sentNanos - answeredSentNanos >= 0 && !store.hasUnreadableKeys()) {
+        if (nowNanos - triedNanos < window.stuckNanos()) {
+          return;
+        }
+        triedNanos = nowNanos;
+      }
+      queriesUnderWay -= underWay.removeFirst().count;
     }
   }
 
@@ -159,6 +176,7 @@ final class PacedStore extends ForwardingStore {
       queriesUnderWay -= underWay.remove(portion) ? portion.count : 0;
       if (result instanceof ReadResult.Found found) {
         if (portion.count > 0) {
+          answeredSentNanos = portion.sentNanos;
           window.noteAnswer(portion.sentNanos, loop.nowNanos());
         }
         for (int i = 0; i < portion.count; i++) {
