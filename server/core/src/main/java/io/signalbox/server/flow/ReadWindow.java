@@ -12,8 +12,10 @@ import java.time.Duration;
  * servers therefore shrink to their least size, which is the share that they keep.
  */
 public final class ReadWindow {
-  static final Duration ORDINARY_WAIT = Duration.ofMillis(40);
-  static final Duration URGENT_WAIT = Duration.ofMillis(120);
+  static final Duration ORDINARY_WAIT = Duration.ofMillis(25);
+
+  /** A tail gets 80 kB in a trip, and must keep up with the events of a cleanup. */
+  static final Duration URGENT_WAIT = Duration.ofMillis(60);
 
   private static final int LEAST_QUERIES = 8;
   private static final int FIRST_QUERIES = 32;
