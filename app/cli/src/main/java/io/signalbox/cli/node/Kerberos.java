@@ -7,7 +7,7 @@ import io.signalbox.contract.Outcome;
 import io.signalbox.server.auth.SaslExchange;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.security.auth.Subject;
 import javax.security.auth.callback.Callback;
+import javax.security.auth.kerberos.KerberosKey;
 import javax.security.auth.kerberos.KerberosPrincipal;
 import javax.security.auth.kerberos.KeyTab;
 import javax.security.sasl.AuthorizeCallback;
@@ -31,9 +32,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Accepts Kerberos logins (SASL GSSAPI) with the JDK's implementation. A ticket is checked against
- * the keytab alone, so the server never talks to the KDC. The JDK looks at the keytab's file at
- * each login, which lets keys be changed without a restart, but may wait for a disk. So logins run
- * on threads of their own, and never on a loop.
+ * the keytab alone, so the server never talks to the KDC. The keytab's file is looked at for each
+ * login, which lets keys be changed without a restart, but may wait for a disk. So logins run on
+ * threads of their own, and never on a loop.
  */
 final class Kerberos implements Supplier<SaslExchange> {
   private static final Logger LOG = LoggerFactory.getLogger(Kerberos.class);
@@ -48,7 +49,8 @@ final class Kerberos implements Supplier<SaslExchange> {
   /** Strangers can cause refusals, and must not be able to fill the log. */
   private static final Duration MIN_WARNING_GAP = Duration.ofSeconds(1);
 
-  private final Subject server;
+  private final KerberosPrincipal principal;
+  private final KeyTab keytab;
   private final String service;
   private final String realm;
   private final PrincipalNames names;
@@ -63,19 +65,20 @@ final class Kerberos implements Supplier<SaslExchange> {
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().name("kerberos-", 1).daemon().factory());
 
+  /** With the keys that the keytab last had for the principal. */
+  private volatile Subject server = new Subject();
+
   /** Fails unless the keytab has a key for the server's principal. */
   Kerberos(String principalName, Path keytabFile, PrincipalNames names) {
-    KerberosPrincipal principal;
     try {
       principal = new KerberosPrincipal(principalName);
     } catch (IllegalArgumentException _) {
       throw new CommandFailure(principalName + " is no principal such as zookeeper/HOST@REALM");
     }
-    KeyTab keytab = KeyTab.getInstance(principal, keytabFile.toFile());
-    if (keytab.getKeys(principal).length == 0) {
+    this.keytab = KeyTab.getInstance(principal, keytabFile.toFile());
+    if (!readKeys()) {
       throw new CommandFailure("cannot read a key for " + principal + " from " + keytabFile);
     }
-    this.server = new Subject(false, Set.of(principal), Set.of(), Set.of(keytab));
     this.service = principal.getName().split("[/@]")[0];
     this.realm = principal.getRealm();
     this.names = names;
@@ -88,14 +91,23 @@ final class Kerberos implements Supplier<SaslExchange> {
     return new Exchange();
   }
 
-  private void warn(Throwable failure) {
+  /**
+   * A file with none, as during a renewal, leaves the old in use: clients take a refusal for final.
+   */
+  private boolean readKeys() {
+    List<KerberosKey> keys = List.of(keytab.getKeys(principal));
+    if (!keys.isEmpty()) {
+      server = new Subject(false, Set.of(principal), Set.of(), Set.copyOf(keys));
+    }
+    return !keys.isEmpty();
+  }
+
+  private void warn(String message, Object detail) {
     long nowNanos = System.nanoTime();
     long dueNanos = nextWarningNanos.get();
     if (nowNanos - dueNanos >= 0
         && nextWarningNanos.compareAndSet(dueNanos, nowNanos + MIN_WARNING_GAP.toNanos())) {
-      LOG.warn(
-          "Refused a Kerberos login: {}",
-          Objects.requireNonNullElse(failure.getCause(), failure).toString());
+      LOG.warn("{}: {}", message, detail);
     }
   }
 
@@ -113,9 +125,17 @@ final class Kerberos implements Supplier<SaslExchange> {
       threads.execute(
           () -> {
             try {
-              then.accept(Subject.callAs(server, () -> evaluate(token)));
+              boolean hasKeys = readKeys();
+              Outcome outcome = Subject.callAs(server, () -> evaluate(token));
+              if (!hasKeys) {
+                warn("The keytab has no key, so the old ones stay in use", principal);
+              }
+              then.accept(outcome);
             } catch (CompletionException failure) {
-              warn(requireNonNullElse(failure.getCause(), failure));
+              Throwable cause = requireNonNullElse(failure.getCause(), failure);
+              warn(
+                  "Refused a Kerberos login",
+                  requireNonNullElse(cause.getCause(), cause).toString());
               then.accept(new Refused());
             } finally {
               room.release(bytes);

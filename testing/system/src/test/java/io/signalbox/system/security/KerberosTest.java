@@ -188,6 +188,20 @@ class KerberosTest {
   }
 
   @Test
+  void aKeytabThatIsEmptyOrMissingLeavesTheOldKeysInUse() throws Exception {
+    loggedIn("Ann");
+    byte[] keys = Files.readAllBytes(keytab(SERVER));
+    try {
+      Files.write(keytab(SERVER), new byte[0]);
+      assertThat(loggedIn("Ann").ids()).contains("sasl:ann@" + REALM);
+      Files.delete(keytab(SERVER));
+      assertThat(loggedIn("Ann").ids()).contains("sasl:ann@" + REALM);
+    } finally {
+      Files.write(keytab(SERVER), keys);
+    }
+  }
+
+  @Test
   void aServerWhoseKeytabLacksItsKeyDoesNotStart() throws Exception {
     Path jaas =
         Files.writeString(
