@@ -217,7 +217,12 @@ public final class ConnectionRegistry {
    * @param done runs once all have closed, which without a store may be never
    */
   public void shed(Duration notice, Duration time, Runnable done) {
-    toShed = new LinkedHashSet<>(connections);
+    toShed = new LinkedHashSet<>();
+    // These go first, since they need the longest to finish their frames.
+    connections.stream()
+        .filter(each -> each.holds(ConnectionState.Fact.HAS_FULL_SHORT_QUEUE))
+        .forEach(toShed::add);
+    toShed.addAll(connections);
     long beginNanos = loop.nowNanos() + notice.toNanos();
     shedSome(toShed, beginNanos, beginNanos + time.toNanos(), done);
   }

@@ -43,6 +43,8 @@ final class ConnectionState {
     LOGIN_IS_UNDER_WAY,
     TAKES_HANG_UP_FOR_REFUSAL,
     MAY_KEEP_TORN_FRAME,
+    /** Its link is given little at a time for that reason, and has yet to send it. */
+    HAS_FULL_SHORT_QUEUE,
     KEEPS_WATCHES
   }
 
@@ -123,6 +125,8 @@ final class ConnectionState {
 
   private static final After CLOSE_SOON = new After(TIME_TO_CLOSE, Input.CLOSE_OVERDUE);
 
+  private static final After LOOK_AGAIN = new After(TIME_FOR_LAST_CALLS, Input.STILL_DRAINING);
+
   private final Facts facts;
   private Phase phase = Phase.NEW;
   private CloseRequest closeRequest = CloseRequest.NONE;
@@ -161,7 +165,7 @@ final class ConnectionState {
           // A client would see an orderly close only behind untaken bytes, perhaps too late.
           case LEFT_WAITING ->
               is(Fact.HAS_UNTAKEN_BYTES)
-                  ? (is(Fact.MAY_KEEP_TORN_FRAME) ? this::finishFrames : () -> abort(Action.RESET))
+                  ? (wouldTearFrame() ? this::close : () -> abort(Action.RESET))
                   : (isAboutToClose() ? () -> effects.add(CLOSE_SOON) : this::close);
           // An answer to its handshake would start kazoo's SASL, in which a hang-up stops it.
           case MOVE ->
@@ -196,6 +200,7 @@ final class ConnectionState {
           case WAIT_OVER -> () -> effects.add(Action.FLUSH);
           case STILL_ATTACHING -> this::limitLastCalls;
           case LAST_CALLS_OVER -> this::endSessionIfAsked;
+          case STILL_DRAINING -> phase == DRAINING ? this::stopIfBehind : this::stay;
           case CLOSE_OVERDUE ->
               outputEndedNanos.isEmpty() || isAboutToClose() ? this::stay : this::close;
         });
@@ -248,6 +253,9 @@ final class ConnectionState {
 
   /** It answers the calls that it has decoded. So one that loses its connection had no effect. */
   private void drain() {
+    if (phase.compareTo(DRAINING) < 0 && is(Fact.SERVER_DRAINS) && is(Fact.MAY_KEEP_TORN_FRAME)) {
+      effects.add(LOOK_AGAIN);
+    }
     enter(DRAINING);
     if (phase == DRAINING && is(Fact.HAS_BACKLOGGED_LIST)) {
       close();
@@ -255,6 +263,15 @@ final class ConnectionState {
       effects.add(Action.DROP_BACKLOG);
       limitLastCalls();
       leave();
+    }
+  }
+
+  /** The process is about to end, and the frames that the link has must be through by then. */
+  private void stopIfBehind() {
+    if (is(Fact.HAS_FULL_SHORT_QUEUE)) {
+      close();
+    } else {
+      effects.add(LOOK_AGAIN);
     }
   }
 
@@ -280,18 +297,17 @@ final class ConnectionState {
     boolean isMoving = phase.dropsCalls() || (phase == CLOSING && toldToMoveNanos.isPresent());
     if (is(Fact.HAS_REPLIED) && (isMoving || is(Fact.SERVER_DRAINS))) {
       enter(HALF_CLOSED);
-      outputEndedNanos = OptionalLong.of(outputEndedNanos.orElse(nowNanos));
-      effects.addAll(List.of(Action.DROP_BACKLOG, Action.END_OUTPUT));
-      endSessionIfAsked();
+      effects.add(Action.DROP_BACKLOG);
+      endOutput();
     } else {
-      close(false);
+      closeBetweenFrames(false);
     }
   }
 
-  /** Its link finishes every frame, however long that takes. */
-  private void finishFrames() {
-    enter(DRAINING);
-    hangUp();
+  private void endOutput() {
+    outputEndedNanos = OptionalLong.of(outputEndedNanos.orElse(nowNanos));
+    effects.add(Action.END_OUTPUT);
+    endSessionIfAsked();
   }
 
   /** Whether its output has ended so lately that its client's close may be on its way. */
@@ -349,11 +365,42 @@ final class ConnectionState {
 
   private void abort(Action how) {
     effects.add(how);
-    close();
+    close(phase.awaitsClientsClose());
   }
 
   private void close() {
-    close(phase.awaitsClientsClose());
+    closeBetweenFrames(phase.awaitsClientsClose());
+  }
+
+  /**
+   * Whatever the reason, a client that would keep a torn frame gets all that its link has been
+   * given. It is served no more meanwhile, and its memory counts until it closes.
+   */
+  private void closeBetweenFrames(boolean givesUp) {
+    if (wouldTearFrame()) {
+      if (phase.isServing() && is(Fact.HAS_UNANSWERED)) {
+        effects.add(Action.COUNT_CUT_OFF);
+      }
+      fallSilentUntil(lastFrameDueNanos());
+      endOutput();
+    } else {
+      close(givesUp);
+    }
+  }
+
+  private boolean wouldTearFrame() {
+    return (phase.isServing() || phase == DISMISSED)
+        && is(Fact.MAY_KEEP_TORN_FRAME)
+        && is(Fact.HAS_UNTAKEN_BYTES)
+        && lastFrameDueNanos() - nowNanos > 0;
+  }
+
+  /** When its session is due. Nothing that it sends after the end of the output puts that off. */
+  private long lastFrameDueNanos() {
+    long endedNanos = outputEndedNanos.orElse(nowNanos);
+    return endedNanos
+        + Math.min(0, facts.heardNanos() - endedNanos)
+        + Deadlines.lifetime(facts.timeoutMillis());
   }
 
   /** It gives up if it was waiting for its client to show that it has had every answer. */

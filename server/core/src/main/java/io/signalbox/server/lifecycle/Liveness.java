@@ -144,13 +144,14 @@ final class Liveness extends LeaseRenewal {
   @Override
   protected void noteReplied() {
     repliedNanos = connection.sentNanos();
+    boolean isShort = connection.traits().needsShortQueue();
+    int kernelBytes = isShort ? Connection.SHORT_QUEUE_BYTES : Link.MAX_UNSENT_BYTES;
     if (!hasLimitedKernelBuffer
-        && !connection.traits().pingsWhileItWaits()
-        && connection.hasCalls()
-        && connection.sentBytes() > Link.MAX_UNSENT_BYTES) {
-      // It may ping again only once it has read all that the kernel still holds for it.
+        && (isShort || (!connection.traits().pingsWhileItWaits() && connection.hasCalls()))
+        && connection.sentBytes() > kernelBytes) {
+      // Its next ping, or a hang-up, waits until it has read all that the kernel holds for it.
       hasLimitedKernelBuffer = true;
-      link.limitKernelBuffer(Link.MAX_UNSENT_BYTES);
+      link.limitKernelBuffer(kernelBytes);
     }
     if (hasUncountedReplies(repliedNanos)) {
       lookBy(repliedNanos + POLL_NANOS);

@@ -165,6 +165,7 @@ final class ManagedConnection extends Connection implements ConnectionState.Fact
       case LOGIN_IS_UNDER_WAY -> login().isUnderWay();
       case TAKES_HANG_UP_FOR_REFUSAL -> traits().takesHangUpForRefusal();
       case MAY_KEEP_TORN_FRAME -> traits().mayKeepTornFrame();
+      case HAS_FULL_SHORT_QUEUE -> traits().needsShortQueue() && link.unsentBytes() > 0;
       case KEEPS_WATCHES -> traits().keepsWatches();
     };
   }

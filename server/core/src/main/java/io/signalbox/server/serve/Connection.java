@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class Connection extends CallTimer
     implements Link.Receiver, ServingContext.TurnTaker {
+  /** What the link, and again the kernel, may hold for a client that needs a short queue. */
+  public static final int SHORT_QUEUE_BYTES = 64 * 1024;
+
   private Phase phase = Phase.NEW;
   private @Nullable CallHandler handler;
 
@@ -327,7 +330,8 @@ public abstract class Connection extends CallTimer
 
   @Override
   final boolean hasRoomForReply() {
-    return !traits.needsShortQueue() || link.isWritable();
+    return !traits.needsShortQueue()
+        || (link.isWritable() && link.unsentBytes() < SHORT_QUEUE_BYTES);
   }
 
   @Override
@@ -343,6 +347,8 @@ public abstract class Connection extends CallTimer
       end(Ending.BAD_FRAME);
     } else if (awaitsSending && isServing()) {
       awaitsSending = false;
+      flush();
+    } else if (hasHeldFrames() && traits.needsShortQueue() && isServing() && hasRoomForReply()) {
       flush();
     } else {
       recount();

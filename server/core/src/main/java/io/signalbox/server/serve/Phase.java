@@ -17,7 +17,7 @@ public enum Phase {
   HALF_CLOSED,
   /** Its session is being ended at its client's wish. */
   CLOSING,
-  /** It may have lost its session. It says nothing, until a hang-up can do its client no harm. */
+  /** It is served no more, and says nothing until a close can do its client no harm. */
   DISMISSED,
   CLOSED;
 
@@ -38,6 +38,7 @@ public enum Phase {
     /** The rest come from its own timers. */
     WAIT_OVER,
     STILL_ATTACHING,
+    STILL_DRAINING,
     LAST_CALLS_OVER,
     CLOSE_OVERDUE
   }

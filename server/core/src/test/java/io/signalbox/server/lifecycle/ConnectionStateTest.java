@@ -27,6 +27,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The machine alone. The first tests take every input in every state that can be reached, at once
@@ -39,6 +41,8 @@ class ConnectionStateTest {
   private static final List<Integer> PAUSES_MILLIS = List.of(0, 200, 500, 1000, 5000);
 
   private static final Set<Effect> CLOSES = Set.of(Action.CLOSE, Action.CLOSE_BEHIND_LAST_REPLY);
+
+  private static final Set<Fact> TEARS = Set.of(Fact.MAY_KEEP_TORN_FRAME, Fact.HAS_UNTAKEN_BYTES);
 
   private static final List<Transition> ALL = explore();
 
@@ -79,11 +83,30 @@ class ConnectionStateTest {
   }
 
   @Test
-  void aHardReasonClosesInEveryState() {
+  void aHardReasonClosesInEveryStateOrOnlyFinishesFrames() {
     Enum<?>[] hard = {
       Ending.BAD_FRAME, Ending.TURNED_AWAY, Ending.TIMED_OUT, Ending.CUT_OFF, Ending.OVER_BUDGET
     };
-    assertThat(ALL).noneMatch(it -> it.is(hard) && it.to != Phase.CLOSED);
+    assertThat(ALL)
+        .filteredOn(it -> it.is(hard) && it.to != Phase.CLOSED)
+        .allMatch(it -> !it.is(Ending.OVER_BUDGET) && it.step.holding.containsAll(TEARS))
+        .allMatch(it -> it.to == Phase.DISMISSED && it.effects.contains(Action.END_OUTPUT))
+        .allMatch(it -> it.effects.stream().anyMatch(TimeOutAt.class::isInstance));
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OVER_BUDGET")
+  void noOtherEndingTearsAFrameThatItsClientWouldKeep(Ending reason) {
+    var run = new Run();
+    run.take(new Step(Input.ATTACHED, 0, TEARS));
+
+    assertThat(run.take(new Step(reason, 5000, TEARS)).to).isNotEqualTo(Phase.CLOSED);
+  }
+
+  @Test
+  @ExpectedToFail("To finish the frame would keep the memory that must be freed.")
+  void norDoesAWantOfMemory() {
+    noOtherEndingTearsAFrameThatItsClientWouldKeep(Ending.OVER_BUDGET);
   }
 
   @Test
@@ -157,7 +180,11 @@ class ConnectionStateTest {
           ATTACHED ALL_SENT | HAS_REPLIED SERVER_DRAINS | HALF_CLOSED DROP_BACKLOG END_OUTPUT
           ATTACHED LEFT_WAITING | MAY_KEEP_TORN_FRAME | CLOSED CLOSE
           ATTACHED LEFT_WAITING | HAS_UNTAKEN_BYTES | CLOSED RESET CLOSE
-          ATTACHED LEFT_WAITING | HAS_UNTAKEN_BYTES MAY_KEEP_TORN_FRAME HAS_REPLIED | HALF_CLOSED DROP_BACKLOG END_OUTPUT
+          ATTACHED LEFT_WAITING | HAS_UNTAKEN_BYTES MAY_KEEP_TORN_FRAME HAS_REPLIED | DISMISSED DROP_BACKLOG TIMED_OUT@7500 END_OUTPUT
+          ATTACHED CUT_OFF 7500 TIMED_OUT | HAS_UNTAKEN_BYTES MAY_KEEP_TORN_FRAME | CLOSED COUNT_CUT_OFF CLOSE
+          ATTACHED MOVE TURN | SERVER_DRAINS MAY_KEEP_TORN_FRAME | DRAINING STILL_DRAINING@1000 DROP_BACKLOG FLUSH
+          ATTACHED MOVE TURN STILL_DRAINING | HAS_UNTAKEN_BYTES MAY_KEEP_TORN_FRAME | DRAINING STILL_DRAINING@1000
+          ATTACHED MOVE TURN STILL_DRAINING | HAS_UNTAKEN_BYTES MAY_KEEP_TORN_FRAME HAS_FULL_SHORT_QUEUE HAS_UNANSWERED | DISMISSED COUNT_CUT_OFF DROP_BACKLOG TIMED_OUT@7500 END_OUTPUT
           ATTACHED MOVE | | LEAVING WAIT_OVER@500 WAIT_OVER@1000 FLUSH
           ATTACHED MOVE TURN | | DRAINING DROP_BACKLOG FLUSH
           ATTACHED MOVE 5000 TURN | HAS_CALLS AWAITS_LIST | LEAVING
