@@ -90,6 +90,19 @@ public final class Backlog {
     return calls;
   }
 
+  /** Decodes the first few, and leaves them where they are. */
+  List<Call> logins() {
+    List<Call> calls = new ArrayList<>();
+    anyFrame(
+        frame -> {
+          if (Call.isAuth(frame)) {
+            Call.decode(frame).ifPresent(calls::add);
+          }
+          return calls.size() == MAX_LOGINS_AHEAD;
+        });
+    return calls;
+  }
+
   /** Looks at the frames, oldest first, until one matches. */
   private boolean anyFrame(Predicate<ByteBuffer> matches) {
     for (ByteBuffer chunk : chunks) {

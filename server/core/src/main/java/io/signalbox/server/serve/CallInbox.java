@@ -12,6 +12,7 @@ import io.signalbox.server.client.ClientTraits;
 import io.signalbox.server.report.ClientStats;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -259,6 +260,18 @@ public abstract class CallInbox extends Outbox {
   /** See {@link Backlog#loginsAndWatchList}. */
   final List<Call> backloggedLoginsAndWatchList(int skipped) {
     return backlog == null ? List.of() : backlog.loginsAndWatchList(skipped);
+  }
+
+  /** The logins among its calls, decoded or not. */
+  public final List<Request.Auth> waitingLogins() {
+    List<Call> waiting = new ArrayList<>();
+    calls().forEachRemaining(waiting::add);
+    waiting.addAll(backlog == null ? List.of() : backlog.logins());
+    return waiting.stream()
+        .map(Call::request)
+        .filter(Request.Auth.class::isInstance)
+        .map(Request.Auth.class::cast)
+        .toList();
   }
 
   public final boolean isReading() {

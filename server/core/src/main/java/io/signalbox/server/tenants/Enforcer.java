@@ -140,6 +140,40 @@ public final class Enforcer {
 
   public void noteAdmitted(Connection connection) {
     review(connection, Occasion.ADMISSION);
+    if (connection.traits().mayLogInLate()
+        && !connection.lease().isOfNewSession()
+        && rules.limits().stream()
+            .anyMatch(it -> it.rule().subject().kind() == Subject.Kind.USER)) {
+      throttleOf(connection).beforeFirstCall(() -> awaitLateLogin(connection));
+    }
+  }
+
+  /** Calls that a client made while away come ahead of its login, and must not pass as nobody's. */
+  private void awaitLateLogin(Connection connection) {
+    SessionThrottle sessionThrottle = throttleOf(connection);
+    sessionThrottle.bar();
+    LateLogins.await(
+        context.loop(),
+        connection,
+        () -> {
+          sessionThrottle.lift();
+          if (connection.isServing()
+              && limitsOn(connection).isEmpty()
+              && bansOn(connection).isEmpty()) {
+            // It may have no more use for a throttle.
+            review(connection, Occasion.LOGIN);
+            connection.flush();
+          }
+        });
+  }
+
+  private SessionThrottle throttleOf(Connection connection) {
+    if (connection.limiter() instanceof SessionThrottle existing) {
+      return existing;
+    }
+    SessionThrottle fresh = new SessionThrottle(context, connection, tariff);
+    connection.setLimiter(fresh);
+    return fresh;
   }
 
   public void noteLogin(Connection connection) {
@@ -156,10 +190,7 @@ public final class Enforcer {
       connection.setLimiter(null);
       return;
     }
-    if (sessionThrottle == null) {
-      sessionThrottle = new SessionThrottle(context, connection, tariff);
-      connection.setLimiter(sessionThrottle);
-    }
+    sessionThrottle = throttleOf(connection);
     sessionThrottle.payFrom(taps.hold(limits, connection.credentials()));
     if (bans.isEmpty()) {
       count(connection, sessionThrottle, onSessions(limits), occasion);

@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * events and heartbeats go on meanwhile, and a call that never begins has had no effect.
  *
  * <ul>
- *   <li>No call waits for over a third of the timeout. The connection is closed instead.
+ *   <li>No call waits for over a third of the timeout. The connection is closed instead. But time
+ *       behind reads that are being let through does not count: a cache answers a hang-up by
+ *       reading everything again, and would never finish.
  *   <li>The deletes of the session's own ephemerals do not wait, so a lock can always be released.
  *       The calls ahead of one go on credit. If they are too many to wait for, or have waited too
  *       long for want of credit, they are refused, and the hang-up follows the delete.
@@ -64,6 +66,13 @@ final class SessionThrottle extends Limiter {
   private @Nullable Counter hangUps;
 
   private long waitedNanos;
+
+  /** When a read last began or ceased to wait, with no release behind it. */
+  private long readMovedNanos;
+
+  /** Null unless it is to run before the first read or write. */
+  private @Nullable Runnable beforeFirstCall;
+
   private Loop.@Nullable Timer deadline;
   private boolean isLookingUpOwner;
 
@@ -79,23 +88,28 @@ final class SessionThrottle extends Limiter {
     super(tariff);
     this.context = context;
     this.connection = connection;
+    this.readMovedNanos = connection.nowNanos() - connection.lease().timeoutNanos();
   }
 
   @Override
   public int admit(List<Call> oldest) {
     List<Call> calls = throughFirstRemoval(oldest);
+    if (beforeFirstCall instanceof Runnable task) {
+      beforeFirstCall = null;
+      task.run();
+    }
     if (bars > 0 || phase == Phase.GIVING_UP) {
       return 0;
     } else if (isLeaving()) {
       return admitOnlyRelease(calls);
-    } else if (hasDelayedCalls() && !hasReleases() && hangUpIfOverdue()) {
+    } else if (hasDelayedCalls() && !hasReleases() && !isAtRead() && hangUpIfOverdue()) {
       return 0;
     }
     boolean wasWaiting = isWaiting();
     int admitted = pay(calls);
     if (admitted == 0 && !wasWaiting) {
       hangUps = refusals();
-      waitedNanos = connection.nowNanos();
+      noteMoved();
       watchDeadline();
       lookForOwnDeletes(calls);
     }
@@ -208,8 +222,19 @@ final class SessionThrottle extends Limiter {
 
   @Override
   protected void waited() {
-    waitedNanos = connection.nowNanos();
+    noteMoved();
     connection.flush();
+  }
+
+  private void noteMoved() {
+    waitedNanos = connection.nowNanos();
+    if (isAtRead() && !hasReleases()) {
+      readMovedNanos = waitedNanos;
+    }
+  }
+
+  private boolean isAtRead() {
+    return connection.nextCall() instanceof Call call && call.request() instanceof Request.Read;
   }
 
   @Override
@@ -245,6 +270,11 @@ final class SessionThrottle extends Limiter {
     setLimits(List.copyOf(taps.stream().map(it -> it.taps).toList()));
   }
 
+  /** The task may {@link #bar} it, and must do no more inside the call. */
+  void beforeFirstCall(Runnable task) {
+    beforeFirstCall = task;
+  }
+
   void bar() {
     bars++;
   }
@@ -256,7 +286,7 @@ final class SessionThrottle extends Limiter {
 
   /** Whether it must stay even if no limit applies any more. */
   boolean isHolding() {
-    return bars > 0 || phase != Phase.PAYING;
+    return bars > 0 || phase != Phase.PAYING || beforeFirstCall != null;
   }
 
   @Override
@@ -311,7 +341,9 @@ final class SessionThrottle extends Limiter {
   }
 
   private long nanosLeft() {
-    return connection.oldestArrivalNanos() + maxDelayNanos() - connection.nowNanos();
+    long nowNanos = connection.nowNanos();
+    return maxDelayNanos()
+        - Math.min(nowNanos - connection.oldestArrivalNanos(), nowNanos - readMovedNanos);
   }
 
   @SuppressWarnings("ReferenceEquality") // A client may send the same call twice.
