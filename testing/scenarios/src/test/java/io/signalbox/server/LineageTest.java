@@ -21,6 +21,8 @@ import java.time.Instant;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Which store's backup may take the place of a good one. */
 class LineageTest {
@@ -95,16 +97,29 @@ class LineageTest {
     assertThat(objectionTo(restored, false, branch, loaded)).isPresent();
   }
 
-  @Test
-  void aStoreThatTookOverMayReplaceALaterBackupOfTheOneThatItLeftIdle() {
+  @ParameterizedTest
+  @EnumSource
+  void aStoreThatTookOverMayReplaceALaterBackupOfTheOneThatItLeftIdle(Cause cause) {
     long loaded = good.zxid.join();
     Rig next = laterStore();
     assertThat(good.load(next)).isCompleted();
     rig.runFor(Duration.ofSeconds(30));
     good = new Copy(rig).finish();
 
-    assertThat(objectionTo(next, true, ROOT.forked(loaded, Cause.MOVE, 0, 0, NOW), loaded))
+    assertThat(objectionTo(next, true, ROOT.forked(loaded, cause, loaded, 0, NOW), loaded))
         .isEmpty();
+  }
+
+  @Test
+  void butNotIfAnAclWasSetThere() {
+    long loaded = good.zxid.join();
+    Rig next = laterStore();
+    assertThat(good.load(next)).isCompleted();
+    client.must(Client.setAcl("/routes"));
+    good = new Copy(rig).finish();
+
+    assertThat(objectionTo(next, true, ROOT.forked(loaded, Cause.LOSS, loaded, 0, NOW), loaded))
+        .hasValueSatisfying(why -> assertThat(why).contains("/routes"));
   }
 
   /** An empty one, whose zxids have passed the good backup's. */

@@ -190,6 +190,11 @@ public final class BackupCommand implements Runnable {
     Instant begun = Instant.now();
     BooleanSupplier servers = target.watchForServers();
     Move.Standing before = store.look(Move.Standing::in);
+    if (before.isReplacedByStandby() && to.isSeries() && !force) {
+      throw new CommandFailure(
+          "this cluster was stopped by 'signalbox promote', so its backup must not become the"
+              + " folder's newest. Name a file instead");
+    }
     int embargoMillis = store.look(Failover::embargoMillis);
     long zxid = target.copyTo(spool, report);
     Move.Standing after = store.look(Move.Standing::in);

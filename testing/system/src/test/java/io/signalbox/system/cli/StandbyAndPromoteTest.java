@@ -97,6 +97,8 @@ class StandbyAndPromoteTest {
           .doesNotContain("--planned-move");
       assertThatThrownBy(Launcher.run("restore", "--dir", old, "--planned-move", file)::orThrow)
           .hasMessageContaining("later writes may be missing");
+      assertThatThrownBy(Launcher.run("backup", "--dir", old, directory + "/")::orThrow)
+          .hasMessageContaining("must not become the folder's newest");
     }
   }
 }

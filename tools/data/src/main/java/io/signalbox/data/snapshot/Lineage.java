@@ -7,7 +7,6 @@ import io.signalbox.server.recovery.TransferFailure;
 import io.signalbox.server.schema.cluster.Timeline;
 import io.signalbox.server.schema.nodes.Nodes;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
@@ -18,9 +17,10 @@ import java.util.Set;
  * its place. Their {@link Timeline} decides that.
  *
  * <p>The nodes must agree, since a backup of 0.3 has no timeline, and a store that is put on an old
- * disk begins no branch. Two samples of the earlier backup are kept. Its oldest persistent nodes
+ * disk begins no branch. Three samples of the earlier backup are kept. Its oldest persistent nodes
  * are the likeliest to be there still, unless the store is empty or another. Its most lately
- * changed nodes are those that a store which has lost writes will have in an older state.
+ * changed nodes are those that a store which has lost writes will have in an older state. The third
+ * is of nodes whose ACL has been set, which leaves no zxid.
  */
 public final class Lineage {
   private static final int SAMPLE_NODES = 10_000;
@@ -31,11 +31,23 @@ public final class Lineage {
   private static final Set<String> BUILT_IN = Set.copyOf(Nodes.builtInPaths());
 
   private record Mark(
-      String path, long czxid, long ctime, long changed, int version, long childrenCreated) {
+      String path,
+      long czxid,
+      long ctime,
+      long changed,
+      int version,
+      int aversion,
+      long childrenCreated) {
     static Mark of(Item.Node node) {
       long changed = Math.max(node.mzxid(), node.pzxid());
       return new Mark(
-          node.path(), node.czxid(), node.ctime(), changed, node.version(), node.childrenCreated());
+          node.path(),
+          node.czxid(),
+          node.ctime(),
+          changed,
+          node.version(),
+          node.aversion(),
+          node.childrenCreated());
     }
 
     boolean isSameNodeAs(Mark other) {
@@ -43,10 +55,14 @@ public final class Lineage {
     }
 
     boolean isBehind(Mark other) {
-      int lostSets = other.version - version;
       return changed < other.changed
           || childrenCreated < other.childrenCreated
-          || (lostSets > 0 && lostSets < MAX_LOST_SETS);
+          || isLoss(other.version - version)
+          || isLoss(other.aversion - aversion);
+    }
+
+    private static boolean isLoss(int lostSets) {
+      return lostSets > 0 && lostSets < MAX_LOST_SETS;
     }
   }
 
@@ -67,6 +83,7 @@ public final class Lineage {
     earlierAncestry = earlier.note().map(BackupNote::timeline);
     var byAge = new PriorityQueue<>(comparingLong(Mark::czxid).reversed());
     var byChange = new PriorityQueue<>(comparingLong(Mark::changed));
+    var byAcl = new PriorityQueue<>(comparingLong(Mark::czxid));
     try {
       while (earlier.hasNext()) {
         if (earlier.next() instanceof Item.Node node) {
@@ -74,6 +91,9 @@ public final class Lineage {
           lastChange = Math.max(lastChange, mark.changed);
           if (mark.changed > 0) {
             sample(mark, byChange);
+          }
+          if (mark.aversion != 0) {
+            sample(mark, byAcl);
           }
           if (node.owner() == 0 && !node.lifespan().isLimited() && !BUILT_IN.contains(mark.path)) {
             sample(mark, byAge);
@@ -86,6 +106,7 @@ public final class Lineage {
     }
     byAge.forEach(mark -> oldest.put(mark.path, mark));
     byChange.forEach(mark -> latest.put(mark.path, mark));
+    byAcl.forEach(mark -> latest.put(mark.path, mark));
   }
 
   /** Whether the earlier backup stopped its store under this id. */
@@ -140,10 +161,9 @@ public final class Lineage {
       // Signalbox 0.4 restored it, and kept only that zxid.
       return true;
     }
-    // The zxids of a store that has handed over go on rising, though nothing changes there.
-    List<Timeline.Fork> forks = later.forksSince(earlier);
-    boolean handedOver = !forks.isEmpty() && forks.getLast().cause() != Timeline.Cause.LOSS;
-    return later.descendsFrom(zxid, earlier, handedOver ? lastChange : earlierZxid);
+    // The zxids of a store that was left behind go on rising, though nothing changes there.
+    return later.descendsFrom(
+        zxid, earlier, later.isOfTheSameCopyAs(earlier) ? earlierZxid : lastChange);
   }
 
   private static void sample(Mark mark, PriorityQueue<Mark> kept) {
