@@ -15,6 +15,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.signalbox.data.archive.When;
+import io.signalbox.data.cutover.LastRestore;
+import io.signalbox.data.cutover.Notes;
+import io.signalbox.data.cutover.Plan;
 import io.signalbox.data.snapshot.BackupNote;
 import io.signalbox.data.snapshot.BackupReader;
 import io.signalbox.data.snapshot.BackupWriter;
@@ -23,6 +26,7 @@ import io.signalbox.data.undo.Deletions;
 import io.signalbox.data.undo.Undo;
 import io.signalbox.data.undo.UndoPlan.Verdict;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.server.recovery.CounterJump;
 import io.signalbox.server.schema.cluster.Margin;
 import io.signalbox.server.schema.cluster.Timeline;
 import io.signalbox.server.schema.events.Author;
@@ -31,6 +35,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -38,6 +43,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A subtree of a backup is put back into a store that serves. */
 class BackupUndoTest {
@@ -48,6 +54,7 @@ class BackupUndoTest {
   private final Rig rig = new Rig(1);
   private final Client client = rig.connect(0);
   private final ByteArrayOutputStream file = new ByteArrayOutputStream();
+  private final List<LastRestore> notes = new ArrayList<>();
 
   @BeforeEach
   void makeAQueue() {
@@ -74,6 +81,54 @@ class BackupUndoTest {
   }
 
   @Test
+  void aLaterRestoreOfANewerBackupClearsTheNamesThatItHasSkipped() {
+    backUp();
+    rig.runFor(Duration.ofSeconds(75));
+    deleteAll("/q");
+    client.must(create("/q", PERSISTENT));
+    Plan.Copy before = copyOfNow();
+    var _ = undo("/q").run(null, _ -> {});
+    assertThat(notes).isEmpty();
+
+    restore();
+    long given = Long.parseLong(submit("next").substring("/q/".length()));
+    rig.runFor(Duration.ofSeconds(1));
+    Plan.Copy after = copyOfNow();
+
+    CounterJump alone = before.jumpTo(1L << 60, after.date());
+    assertThat(alone.counterMargin()).isLessThan(given);
+    assertThat(LastRestore.clearing(alone, before, notes.stream(), after.date()).counterMargin())
+        .isGreaterThan(given);
+    assertThat(LastRestore.clearing(alone, after, notes.stream(), after.date())).isEqualTo(alone);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The last assertion fails: a server that settles a loss reads no notes",
+      withExceptions = AssertionError.class)
+  void soDoesAForceThatLosesIt() {
+    backUp();
+    rig.runFor(Duration.ofSeconds(75));
+    deleteAll("/q");
+    client.must(create("/q", PERSISTENT));
+    OldDisk disk = new OldDisk(rig);
+    restore();
+    String lost = submit("lost");
+    rig.server(0).kill();
+
+    String next = rig.connect(disk.forceAndServe()).call(create("/q/", SEQUENTIAL)).path();
+
+    assertThat(next).isGreaterThan(lost);
+  }
+
+  private Plan.Copy copyOfNow() {
+    var store = ChangeStreamTest.blockingStore(rig, rig.clientLoop);
+    Instant now = Instant.EPOCH.plus(rig.now());
+    return new Plan.Copy(
+        BackupNote.ancestryOf(store, now), store.look(view -> view.version()), now, now);
+  }
+
+  @Test
   void aContainerThatAKilledRunHasLeftEmptyGoesAfterAnHour() {
     client.must(Client.container("/box"), create("/box/a", PERSISTENT));
     backUp();
@@ -84,6 +139,7 @@ class BackupUndoTest {
             new BackupReader(new ByteArrayInputStream(file.toByteArray())),
             "/box",
             "/box",
+            Notes.NONE,
             () -> Instant.EPOCH.plus(rig.now().minusMinutes(59)));
     assertThatThrownBy(
             () ->
@@ -274,7 +330,8 @@ class BackupUndoTest {
     var choice = new Deletions.Choice(Set.of(client.session), Optional.empty());
     var request =
         new Undo.Request("/q", "/q", archiving.archive().zxidOf(before), choice, false, false);
-    new Undo(archiving.store, archiving.archive(), request, archiving.clock).run(OPERATOR, _ -> {});
+    new Undo(archiving.store, archiving.archive(), request, archiving.clock)
+        .run(OPERATOR, Notes.NONE, _ -> {});
     client.must(set(FIRST, "running"));
 
     restore();
@@ -378,6 +435,12 @@ class BackupUndoTest {
         new BackupReader(new ByteArrayInputStream(file.toByteArray())),
         path,
         to,
+        new Notes() {
+          @Override
+          public void leave(LastRestore note, Timeline tree) {
+            notes.add(note);
+          }
+        },
         () -> Instant.ofEpochMilli(rig.now().toMillis()));
   }
 

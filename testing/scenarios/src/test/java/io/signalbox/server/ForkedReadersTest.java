@@ -15,6 +15,7 @@ import io.signalbox.data.archive.Archive;
 import io.signalbox.data.archive.PastTree;
 import io.signalbox.data.archive.When;
 import io.signalbox.data.cutover.Move;
+import io.signalbox.data.cutover.Notes;
 import io.signalbox.data.item.Item;
 import io.signalbox.data.load.Opening;
 import io.signalbox.data.snapshot.Inventory;
@@ -180,7 +181,7 @@ class ForkedReadersTest {
     var choice = new Deletions.Choice(Set.of(later.session), Optional.empty());
     var request = new Undo.Request("/kept", "/kept", zxid, choice, false, false);
     new Undo(archiving.store, archive, request, archiving.clock)
-        .run(new Author(Author.Kind.RESTORE, 0, "root", "host"), _ -> {});
+        .run(new Author(Author.Kind.RESTORE, 0, "root", "host"), Notes.NONE, _ -> {});
     later.must(Client.exists(job.path(), false));
     assertThat(later.call(create("/kept/", SEQUENTIAL)).path()).isGreaterThan(job.path());
   }
@@ -275,7 +276,7 @@ class ForkedReadersTest {
     long zxid = there.archive().zxidOf(When.zxid(before));
     var request = new Undo.Request("/kept", "/kept", zxid, choice, false, false);
     new Undo(there.store, there.archive(), request, there.clock)
-        .run(new Author(Author.Kind.RESTORE, 0, "root", "host"), _ -> {});
+        .run(new Author(Author.Kind.RESTORE, 0, "root", "host"), Notes.NONE, _ -> {});
     later.must(Client.exists("/kept", false));
   }
 

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.signalbox.data.access.BlockingStore;
 import io.signalbox.data.archive.Subtree;
 import io.signalbox.data.archive.When;
+import io.signalbox.data.cutover.Notes;
 import io.signalbox.data.item.Item;
 import io.signalbox.data.tree.Copy;
 import io.signalbox.data.tree.Diff;
@@ -518,7 +519,7 @@ class TreeCommandsTest extends WithOperator {
     var request =
         new Undo.Request("/t", "/t", archiving.archive().zxidOf(before), choice, false, false);
     new Undo(archiving.store, archiving.archive(), request, archiving.clock)
-        .run(new Author(Author.Kind.RESTORE, 0, "ann", "desk"), _ -> {});
+        .run(new Author(Author.Kind.RESTORE, 0, "ann", "desk"), Notes.NONE, _ -> {});
 
     assertThat(clientsWalk("/t")).containsExactlyInAnyOrderElementsOf(paths);
   }

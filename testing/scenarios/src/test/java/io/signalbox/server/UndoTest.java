@@ -17,16 +17,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.signalbox.data.access.Progress;
 import io.signalbox.data.archive.PastTree;
 import io.signalbox.data.archive.When;
+import io.signalbox.data.cutover.LastRestore;
+import io.signalbox.data.cutover.Notes;
 import io.signalbox.data.item.Item;
 import io.signalbox.data.undo.Deletions;
 import io.signalbox.data.undo.Undo;
 import io.signalbox.data.undo.UndoPlan.Verdict;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.server.schema.cluster.Timeline;
 import io.signalbox.server.schema.events.Author;
 import io.signalbox.server.schema.events.ChangeStream;
 import io.signalbox.wireclient.Op;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -200,7 +204,7 @@ class UndoTest {
             throw new IllegalStateException("interrupted");
           }
         };
-    assertThatThrownBy(() -> undo("/q", culprits, false).run(OPERATOR, interrupt))
+    assertThatThrownBy(() -> undo("/q", culprits, false).run(OPERATOR, Notes.NONE, interrupt))
         .hasMessage("interrupted");
 
     Undo again = undo("/q", culprits, false);
@@ -339,6 +343,7 @@ class UndoTest {
                 undo("/q", culprits, false)
                     .run(
                         OPERATOR,
+                        Notes.NONE,
                         told -> {
                           if (told.done() > 0) {
                             Regions.KILL.run();
@@ -403,7 +408,7 @@ class UndoTest {
     deleteAll();
     worker.must(create("/q", PERSISTENT), submit("new"));
 
-    undo("/q", culprits, false).run(OPERATOR, _ -> worker.must(submit("new")));
+    undo("/q", culprits, false).run(OPERATOR, Notes.NONE, _ -> worker.must(submit("new")));
 
     assertThat(jobsIn("/q")).containsOnlyOnce("job0", "job1", "job2");
   }
@@ -544,6 +549,23 @@ class UndoTest {
     rig.runFor(Duration.ofSeconds(30));
   }
 
+  @Test
+  void itLeavesANoteOfTheCountersThatItSets() {
+    deleteAll();
+    List<LastRestore> left = new ArrayList<>();
+    Notes notes =
+        new Notes() {
+          @Override
+          public void leave(LastRestore note, Timeline tree) {
+            left.add(note);
+          }
+        };
+
+    undo("/q", culprits, false).run(OPERATOR, notes, _ -> {});
+
+    assertThat(left).isNotEmpty().allMatch(it -> it.namesSkipped() >= 3);
+  }
+
   private void deleteAll() {
     culprit.must(delete(job(0)), delete(job(1)), delete(job(2)), delete("/q"));
   }
@@ -558,7 +580,7 @@ class UndoTest {
   }
 
   private static void run(Undo undo) {
-    undo.run(OPERATOR, _ -> {});
+    undo.run(OPERATOR, Notes.NONE, _ -> {});
   }
 
   private List<String> children(String path) {

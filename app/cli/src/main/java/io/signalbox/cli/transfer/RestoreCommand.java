@@ -125,7 +125,10 @@ public final class RestoreCommand implements Callable<Integer> {
     OpenArchive open = new OpenArchive(requireNonNull(archive), report);
     When when = open.when("--at", requireNonNull(at));
     if (subtree.hasPath()) {
-      return subtree.run(open, when, crossesGaps, cluster.configuration(), report) ? 0 : INCOMPLETE;
+      NoteFiles notes = NoteFiles.usual().beside(new LocalFolder(archive), true);
+      return subtree.run(open, when, crossesGaps, notes, cluster.configuration(), report)
+          ? 0
+          : INCOMPLETE;
     }
     fill(archive, open.archive(), when, report);
     return 0;
@@ -134,7 +137,8 @@ public final class RestoreCommand implements Callable<Integer> {
   /** Tells whether nothing was left out. */
   private boolean restoreFrom(BackupAddress backup, TransferReport report) {
     if (subtree.hasPath()) {
-      return backup.read(it -> subtree.run(it.get(), cluster.configuration(), report));
+      NoteFiles notes = NoteFiles.usual().beside(backup.folder(), true);
+      return backup.read(it -> subtree.run(it.get(), notes, cluster.configuration(), report));
     }
     report.say("Restored and verified " + backup.read(it -> fill(backup, it, report)));
     return true;

@@ -8,6 +8,7 @@ import io.signalbox.cli.common.Table;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.data.archive.Subtree;
 import io.signalbox.data.archive.When;
+import io.signalbox.data.cutover.Notes;
 import io.signalbox.data.snapshot.BackupReader;
 import io.signalbox.data.undo.BackupUndo;
 import io.signalbox.data.undo.Deletions;
@@ -91,6 +92,7 @@ final class SubtreeRestore {
       OpenArchive open,
       When at,
       boolean crossesGaps,
+      Notes notes,
       Configuration configuration,
       TransferReport report) {
     Undo.Request request = request(open, at, crossesGaps);
@@ -122,7 +124,7 @@ final class SubtreeRestore {
         listTheRest(planned, undo);
         report.say(DRY_RUN);
       } else {
-        undo.run(Operator.asAuthor(), report);
+        undo.run(Operator.asAuthor(), notes, report);
         list(
             displaced.stream().map(path -> path + " as " + undo.targetOf(path)).toList(),
             "have got new names, since other jobs have theirs");
@@ -144,10 +146,12 @@ final class SubtreeRestore {
   }
 
   /** Tells whether nothing was left out. */
-  boolean run(BackupReader backup, Configuration configuration, TransferReport report) {
+  boolean run(
+      BackupReader backup, Notes notes, Configuration configuration, TransferReport report) {
     String to = destination();
     try (Target target = new Target(configuration)) {
-      var undo = new BackupUndo(target.blocking(), backup, path(), to, InstantSource.system());
+      var undo =
+          new BackupUndo(target.blocking(), backup, path(), to, notes, InstantSource.system());
       List<BackupUndo.Result> results = undo.run(isDryRun ? null : Operator.asAuthor(), report);
       Map<Verdict, List<String>> places =
           results.stream()

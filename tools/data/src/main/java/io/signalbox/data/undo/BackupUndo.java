@@ -8,6 +8,7 @@ import io.signalbox.data.access.Progress;
 import io.signalbox.data.archive.PastNode;
 import io.signalbox.data.archive.PastNode.Highest;
 import io.signalbox.data.archive.Subtree;
+import io.signalbox.data.cutover.Notes;
 import io.signalbox.data.item.Item;
 import io.signalbox.data.item.Items;
 import io.signalbox.data.snapshot.BackupReader;
@@ -94,10 +95,17 @@ public final class BackupUndo {
 
   private final QuotaCache quotas;
   private final Map<String, Decision> decisions = new LinkedHashMap<>();
+  private final CounterNote note;
 
   /** Reads the whole backup, and changes nothing. */
   public BackupUndo(
-      BlockingStore store, BackupReader backup, String path, String to, InstantSource clock) {
+      BlockingStore store,
+      BackupReader backup,
+      String path,
+      String to,
+      Notes notes,
+      InstantSource clock) {
+    this.note = new CounterNote(store, notes, clock);
     this.store = store;
     this.clock = clock;
     this.request = new Undo.Request(path, to, backup.zxid(), Deletions.Choice.NONE, false, false);
@@ -116,7 +124,7 @@ public final class BackupUndo {
     this.isJob = request.isOfAJob(then, oldOffsets);
     this.root = request.isInPlace() && isJob ? request.widePath() : path;
     then.nodes().keySet().removeIf(it -> !Subtree.contains(root, it));
-    backupMillis = backup.note().map(note -> note.begun().toEpochMilli()).orElse(lastSet);
+    backupMillis = backup.note().map(it -> it.begun().toEpochMilli()).orElse(lastSet);
     ephemerals = then.dropEphemerals();
     request.requireRestorable(
         then.nodes().keySet().stream().filter(this::isAskedFor).collect(Collectors.toSet()),
@@ -143,6 +151,7 @@ public final class BackupUndo {
   public List<Result> run(@Nullable Author author, Consumer<Progress> progress) {
     decisions.clear();
     if (author != null && isJob) {
+      note.leave(this::highestCounter);
       JobElsewhere.raiseItsQueue(store, request, author, clock);
     }
     List<String> paths = then.levelByLevel();
@@ -160,10 +169,17 @@ public final class BackupUndo {
         batchBytes = Math.max(1, batchBytes / 4);
       }
     }
+    note.renew();
     return decisions.values().stream()
         .map(Decision::result)
         .filter(it -> isAskedFor(it.path))
         .toList();
+  }
+
+  private long highestCounter() {
+    return then.nodes().values().stream()
+        .mapToLong(it -> counterOf(it, offsets.of(it.identity().czxid()), clock.millis()))
+        .reduce(isJob ? SequentialName.of(request.path()).number() + 1 : 0, Math::max);
   }
 
   private boolean isAskedFor(String path) {
@@ -214,6 +230,7 @@ public final class BackupUndo {
     }
     List<PutBack> steps = made.values().stream().flatMap(it -> it.step.stream()).toList();
     if (author != null && !steps.isEmpty()) {
+      note.leave(this::highestCounter);
       Outcome outcome =
           store
               .tryToCommit(

@@ -8,6 +8,7 @@ import io.signalbox.data.archive.Gap;
 import io.signalbox.data.archive.PastNode;
 import io.signalbox.data.archive.Subtree;
 import io.signalbox.data.archive.When;
+import io.signalbox.data.cutover.Notes;
 import io.signalbox.data.stream.StreamReader;
 import io.signalbox.data.stream.StreamState;
 import io.signalbox.data.undo.UndoPlan.Verdict;
@@ -251,8 +252,10 @@ public final class Undo {
   }
 
   /** Returns once nothing is left to do. */
-  public void run(Author operator, Consumer<Progress> progress) {
+  public void run(Author operator, Notes notes, Consumer<Progress> progress) {
     Author author = new UndoNote(request.overwrites, OptionalLong.empty()).by(operator);
+    CounterNote note = new CounterNote(store, notes, clock);
+    note.leave(this::highestCounter);
     if (isOfAJob) {
       JobElsewhere.raiseItsQueue(store, request, author, clock);
     }
@@ -264,6 +267,14 @@ public final class Undo {
         catchUp();
       }
     }
+    note.renew();
+  }
+
+  private long highestCounter() {
+    return plan.verdicts().entrySet().stream()
+        .flatMap(each -> plan.step(each.getKey(), each.getValue()).stream())
+        .mapToLong(PutBack::counter)
+        .reduce(isOfAJob ? SequentialName.of(request.path()).number() + 1 : 0, Math::max);
   }
 
   private Deque<Map.Entry<String, Verdict>> due() {
