@@ -24,6 +24,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What servers and commands do once the store has said that it may have lost commits. */
 class LossTest {
@@ -59,6 +61,30 @@ class LossTest {
     rig.runFor(ofSeconds(8));
     rig.connect(0).must(create("/other-lock", EPHEMERAL));
     assertThat(store.look(Timeline::in).orElseThrow().forks()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3000})
+  void theOldPlacesInAQueueAreGoneBeforeAnybodyIsServedAndNoOldWaiterHearsOfIt(int places) {
+    old.must(create("/election", PERSISTENT), create("/member-2000000000", EPHEMERAL));
+    for (int i = 0; i < places; i++) {
+      old.send(create("/election/n_", EPHEMERAL | SEQUENTIAL));
+    }
+    old.must(exists("/election/n_0000000000", true));
+    forEachProcess(Simulation.Process::pause);
+    lose(Duration.ZERO);
+    forEachProcess(Simulation.Process::resume);
+    rig.runFor(ofSeconds(1));
+
+    Client next = rig.connect(1);
+    assertThat(next.call(list("/election", false)).children()).isEmpty();
+    assertThat(next.call(list("/jobs", false)).children()).hasSize(1);
+    assertThat(next.call(list("/", false)).children()).contains("member-2000000000");
+    assertThat(old.events()).isEmpty();
+    next.must(Client.delete("/election"));
+    rig.runFor(ofSeconds(60));
+    assertThat(rig.connect(0).call(list("/", false)).children())
+        .doesNotContain("member-2000000000");
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.signalbox.contract.Loss;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Loop;
 import io.signalbox.runtime.Release;
+import io.signalbox.server.quota.QuotaCache;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.cluster.Failover;
 import io.signalbox.server.schema.cluster.Losses;
@@ -57,6 +58,7 @@ public final class DataLossRecovery {
 
   private final TransferAccess access;
   private final Store store;
+  private final QuotaCache quotas;
   private final Cause cause;
   private final int maxTimeoutMillis;
   private final Instant now;
@@ -68,6 +70,7 @@ public final class DataLossRecovery {
   public DataLossRecovery(Loop loop, Store store, Cause cause, int maxTimeoutMillis, Instant now) {
     this.access = new TransferAccess(loop, store, outcome);
     this.store = store;
+    this.quotas = new QuotaCache(loop, store, access.tables());
     this.cause = cause;
     this.maxTimeoutMillis = maxTimeoutMillis;
     this.now = now;
@@ -109,7 +112,7 @@ public final class DataLossRecovery {
           Runnable raise =
               plan.isLocked
                   ? () -> finish(Optional.empty())
-                  : () -> spareHighCounters(plan.branching, plan.offsets);
+                  : () -> passThroughTree(plan.branching, plan.offsets);
           if (plan.isLocked || (cause instanceof SetBack it && !it.zxidsWentBack)) {
             raise.run();
           } else {
@@ -132,11 +135,17 @@ public final class DataLossRecovery {
         CounterJump.zxidsAfter(cause.keptZxid(), lost), CounterJump.ifReachable(old.leadAt(now)));
   }
 
-  private void spareHighCounters(Branching all, NameOffsets before) {
+  private void passThroughTree(Branching all, NameOffsets before) {
     HighCounters high = new HighCounters(before);
+    OldPlaces places =
+        new OldPlaces(access, store, quotas, before, this::isOpen, now.toEpochMilli());
     new TreePass(access, store)
         .forEachNode(
-            it -> high.note(it.identity().czxid(), it.nextName()),
+            (path, node) -> {
+              high.note(node.identity().czxid(), node.nextName());
+              places.note(path, node);
+            },
+            places::delete,
             () -> {
               Timeline spared = all.timeline().with(high.sparedBy(all.timeline().nameOffsets()));
               finish(

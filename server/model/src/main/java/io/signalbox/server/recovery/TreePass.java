@@ -34,18 +34,26 @@ final class TreePass extends SubtreeWalk.Part<TreePass> {
   void findLastWrite(LongConsumer done) {
     AtomicLong newest = new AtomicLong();
     forEachNode(
-        it -> newest.accumulateAndGet(it.content().mtime(), Math::max),
+        (_, it) -> newest.accumulateAndGet(it.content().mtime(), Math::max),
+        Runnable::run,
         () -> done.accept(newest.get()));
   }
 
-  void forEachNode(Consumer<Node> visit, Runnable done) {
+  /**
+   * @param afterPortion is given what goes on with the pass
+   */
+  void forEachNode(BiConsumer<String, Node> visit, Consumer<Runnable> afterPortion, Runnable done) {
     forEachPortion(
         (paths, next) ->
             access.lookAfresh(
                 view -> paths.stream().map(view::node).toList(),
                 nodes -> {
-                  nodes.stream().filter(Node::exists).forEach(visit);
-                  next.run();
+                  for (int i = 0; i < paths.size(); i++) {
+                    if (nodes.get(i).exists()) {
+                      visit.accept(paths.get(i), nodes.get(i));
+                    }
+                  }
+                  afterPortion.accept(next);
                 }),
         done);
   }

@@ -2,7 +2,9 @@ package io.signalbox.server.tree;
 
 import io.signalbox.server.quota.QuotaCache;
 import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.cluster.Failover;
 import io.signalbox.server.schema.events.Author;
+import io.signalbox.server.schema.events.ChangeStream;
 import io.signalbox.server.schema.events.PersistentWatchRegistry;
 import io.signalbox.server.schema.events.UndoNote;
 import io.signalbox.server.schema.keys.Paths;
@@ -56,6 +58,7 @@ public record PutBack(
    */
   public static TransactionBuilder transaction(
       List<PutBack> nodes, Author author, long nowMillis, ReadView view, QuotaCache quotas) {
+    Failover.requireNotStopped(view.get(ChangeStream.markers()));
     var anyWatch = new PersistentWatchRegistry.Copy(WatchFilter.saturated(), true);
     var txn = ToolTransactions.begin(view, quotas, anyWatch, nowMillis, StoreRoom.AMPLE);
     for (PutBack node : nodes) {

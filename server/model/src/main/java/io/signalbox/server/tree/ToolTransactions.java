@@ -5,9 +5,7 @@ import io.signalbox.server.auth.Caller;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.quota.QuotaCache;
-import io.signalbox.server.rules.Order;
 import io.signalbox.server.schema.ReadView;
-import io.signalbox.server.schema.cluster.Failover;
 import io.signalbox.server.schema.cluster.NameOffsets;
 import io.signalbox.server.schema.cluster.StoredFormat;
 import io.signalbox.server.schema.cluster.VersionSkips;
@@ -16,6 +14,7 @@ import io.signalbox.server.schema.events.ChangeStream;
 import io.signalbox.server.schema.events.PersistentWatchRegistry;
 import io.signalbox.server.schema.keys.TransactionBuilder;
 import io.signalbox.server.schema.keys.WatchFilter;
+import io.signalbox.server.schema.nodes.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +45,8 @@ public final class ToolTransactions {
   }
 
   /**
-   * Applies the edits in their order, under one zxid. It is null if it has missed.
+   * Applies the edits in their order, under one zxid. It is null if it has missed. The caller makes
+   * sure that the store serves.
    *
    * @param shareAll as for {@link TreeTransaction#finish}
    */
@@ -54,8 +54,6 @@ public final class ToolTransactions {
       List<Edit> edits, long nowMillis, StoreRoom room, boolean shareAll, ReadView view) {
     long misses = view.misses();
     var _ = view.get(ChangeStream.markers());
-    TransactionBuilder guards = new TransactionBuilder();
-    Order.requireLoaded(view, guards);
     readWatches(view);
     if (view.misses() != misses) {
       return null;
@@ -76,8 +74,30 @@ public final class ToolTransactions {
     edits.forEach(edit -> results.add(edit.apply(txn, operator, counters)));
     counters.finish();
     TransactionBuilder transaction = txn.finish(shareAll);
-    transaction.addAll(guards);
     return view.misses() == misses ? new Decision(transaction, results) : null;
+  }
+
+  /**
+   * Deletes those of the nodes that are ephemeral, in a tree that serves nobody and whose sessions
+   * are all about to end. So no watch counts. It may miss.
+   */
+  public static TransactionBuilder deleteEphemerals(
+      List<String> paths, long nowMillis, ReadView view, QuotaCache quotas) {
+    var noWatch = new PersistentWatchRegistry.Copy(new WatchFilter(), false);
+    TreeTransaction txn = begin(view, quotas, noWatch, nowMillis, StoreRoom.EXHAUSTED);
+    txn.actFor(Author.REAPER);
+    long misses = view.misses();
+    paths.forEach(path -> new DeleteEphemeral(path).prefetch(txn.wants()));
+    if (view.misses() != misses) {
+      return new TransactionBuilder();
+    }
+    for (String path : paths) {
+      Node node = view.node(path);
+      if (node.exists() && node.identity().owner() != 0) {
+        var _ = new DeleteEphemeral(path).apply(txn, node.identity().owner());
+      }
+    }
+    return txn.finish(false);
   }
 
   /** An empty transaction that has one slot. It may miss. */
@@ -89,7 +109,6 @@ public final class ToolTransactions {
       StoreRoom room) {
     long misses = view.misses();
     List<Row> markers = view.get(ChangeStream.markers());
-    Failover.requireNotStopped(markers);
     if (view.misses() == misses) {
       quotas.noteChangedAt(view.tables().quotas().changedAt(markers));
     }

@@ -412,7 +412,12 @@ public final class Editor {
                     new ToolTransactions.Decision(new TransactionBuilder(), List.of(ifRecorded));
                 return new Seen(view.version(), done);
               }
+              TransactionBuilder guards = new TransactionBuilder();
+              Order.requireLoaded(view, guards);
               var decision = writer.transactions.decide(edits, nowMillis, found, shareAll, view);
+              if (decision != null) {
+                decision.transaction().addAll(guards);
+              }
               if (order != null && decision != null && decision.transaction().changesItems()) {
                 order.record(view, decision.transaction());
               }
