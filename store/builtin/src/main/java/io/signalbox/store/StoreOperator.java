@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,7 @@ public final class StoreOperator {
   private final Network network;
   private final String cluster;
   private final List<Address> seeds;
+  private final Supplier<List<Address>> latestSeeds;
 
   /**
    * Those of the last answer. They are asked if no seed answers, since all may have been replaced.
@@ -53,6 +55,19 @@ public final class StoreOperator {
   private List<Member> members = List.of();
 
   public StoreOperator(Loop loop, Network network, String cluster, List<Address> seeds) {
+    this(loop, network, cluster, seeds, List::of);
+  }
+
+  /**
+   * @param latestSeeds where else to look if no seed answers. It must not block
+   */
+  public StoreOperator(
+      Loop loop,
+      Network network,
+      String cluster,
+      List<Address> seeds,
+      Supplier<List<Address>> latestSeeds) {
+    this.latestSeeds = latestSeeds;
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
@@ -193,6 +208,7 @@ public final class StoreOperator {
               open.remove(address);
               if (open.isEmpty() && answers.stream().allMatch(it -> it.layout().isEmpty())) {
                 operator.members.forEach(member -> ask(member.address()));
+                operator.latestSeeds.get().forEach(Asking.this::ask);
               }
               if (open.isEmpty()) {
                 finish();

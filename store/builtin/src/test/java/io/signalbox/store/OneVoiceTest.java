@@ -19,12 +19,14 @@ import io.signalbox.runtime.Network;
 import io.signalbox.runtime.Release;
 import io.signalbox.store.layout.Member;
 import io.signalbox.storechecker.Client;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -222,6 +224,34 @@ class OneVoiceTest {
     story.letPass(3000);
     assertThat(status[0].layout().members()).map(Member::address).isEqualTo(next);
     assertThat(status[0].health()).isEqualTo(StoreStatus.Health.REDUNDANT);
+  }
+
+  @Test
+  void aRunningClientAndOperatorFindNodesThatHaveAllMovedOnceTheyAreListed() {
+    begin(false);
+    List<Address> listed = new ArrayList<>(cluster.seeds);
+    Loop loop = cluster.simulation.newProcess().newLoop();
+    Network network = cluster.network.host("running");
+    Supplier<List<Address>> latest = () -> List.copyOf(listed);
+    story.client =
+        new Client(loop, new StoreClient(loop, network, "test", cluster.seeds, latest, ""));
+    var operator = new StoreOperator(loop, network, "test", cluster.seeds, latest);
+    story.write(5);
+
+    List<Address> next = IntStream.range(0, 3).mapToObj(it -> new Address(host(it), 3000)).toList();
+    next.forEach(it -> processes.get(it.host()).kill());
+    next.forEach(it -> start(it.host(), it, next));
+    story.letPass(5000);
+    listed.clear();
+    listed.addAll(next);
+    story.letPass(2000);
+
+    story.write(5);
+    story.assertNothingLost();
+    List<StoreStatus> answers = new ArrayList<>();
+    operator.status(answers::add);
+    story.letPass(5000);
+    assertThat(answers).map(StoreStatus::health).containsExactly(StoreStatus.Health.REDUNDANT);
   }
 
   /** Starts the nodes again, on a network in which a name can lead elsewhere. */

@@ -1,6 +1,8 @@
 package io.signalbox.cli.config;
 
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.runtime.Address;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.text.similarity.LevenshteinDistance;
@@ -28,9 +31,15 @@ public final class Configuration {
   private static final String HIDDEN = "(hidden)";
 
   private final Map<String, String> given;
+  private final Supplier<List<Address>> latestStoreNodes;
 
   /** Takes the values that differ from the defaults, or throws {@link CommandFailure}. */
   public Configuration(Map<String, String> given) {
+    this(given, List::of);
+  }
+
+  private Configuration(Map<String, String> given, Supplier<List<Address>> latestStoreNodes) {
+    this.latestStoreNodes = latestStoreNodes;
     this.given = Map.copyOf(given);
     given.forEach((key, value) -> check(key, value.strip()));
     if (usesFoundationDb() && isGiven(Settings.STORE_NODES)) {
@@ -48,6 +57,16 @@ public final class Configuration {
   /** Reads the lines of {@code key=value} in a Java properties file. */
   public static Map<String, String> read(Path file) {
     return ConfigurationFile.read(file);
+  }
+
+  /** This configuration, whose store.nodes came from that file. A pipe can be read only once. */
+  public Configuration following(Path file) {
+    return Files.isRegularFile(file) ? new Configuration(given, new ListedNodes(file)) : this;
+  }
+
+  /** What its file has lately named as store.nodes, if anything. Asking never blocks. */
+  public Supplier<List<Address>> latestStoreNodes() {
+    return latestStoreNodes;
   }
 
   public <T> T get(Setting<T> setting) {
@@ -80,7 +99,8 @@ public final class Configuration {
     }
     Map<String, String> values = new HashMap<>(given);
     values.put(setting.key(), value.toString());
-    return new Configuration(values);
+    return new Configuration(
+        values, setting.equals(Settings.STORE_NODES) ? List::of : latestStoreNodes);
   }
 
   /** The same for a setting that is a list. An empty one changes nothing. */

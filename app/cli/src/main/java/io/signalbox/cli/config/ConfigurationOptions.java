@@ -58,7 +58,9 @@ public final class ConfigurationOptions {
     Path chosen = file == null ? defaultFile : file;
     Map<String, String> values = chosen == null ? new HashMap<>() : Configuration.read(chosen);
     values.putAll(overrides);
-    return new Configuration(values)
+    Configuration loaded = new Configuration(values);
+    boolean isOverridden = overrides.containsKey(Settings.STORE_NODES.key());
+    return (chosen != null && !isOverridden ? loaded.following(chosen) : loaded)
         .with(
             ExternalStoreSettings.FOUNDATIONDB_CLUSTER_FILE,
             clusterFile == null ? null : clusterFile.toAbsolutePath());

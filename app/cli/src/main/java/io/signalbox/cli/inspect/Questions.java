@@ -43,7 +43,8 @@ public final class Questions {
                     access.loop(),
                     access.network(),
                     configuration.get(Settings.CLUSTER_NAME),
-                    storeNodes));
+                    storeNodes,
+                    configuration.latestStoreNodes()));
   }
 
   /** Makes them at the first question, so that a server which is never asked pays nothing. */

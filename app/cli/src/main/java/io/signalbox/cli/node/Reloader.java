@@ -5,6 +5,7 @@ import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.config.MonitoringSettings;
 import io.signalbox.cli.config.Setting;
+import io.signalbox.cli.config.Settings;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -73,7 +74,13 @@ final class Reloader {
     setLogLevel(next);
     LOG.info(
         "Reloaded the configuration{}", changed.isEmpty() ? "" : ", with new values of " + changed);
-    String ignored = keysOf(written, next);
+    // Whatever needs the new store.nodes reads them for itself.
+    String ignored =
+        keysOf(
+            written,
+            next.usesFoundationDb()
+                ? next
+                : next.withList(Settings.STORE_NODES, written.get(Settings.STORE_NODES)));
     if (!ignored.isEmpty()) {
       LOG.warn("These changes need a restart of each node that uses them: {}", ignored);
     }

@@ -72,9 +72,8 @@ public final class StandbyCommand implements Runnable {
 
   /** Reads what {@code --primary} names. */
   public static Configuration configurationAt(Path path) {
-    return new Configuration(
-        Configuration.read(
-            Files.isDirectory(path) ? path.resolve(Configuration.LOCAL_FILE) : path));
+    Path file = Files.isDirectory(path) ? path.resolve(Configuration.LOCAL_FILE) : path;
+    return new Configuration(Configuration.read(file)).following(file);
   }
 
   @Override

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,7 +66,12 @@ final class NodeConnections {
   /** A slow node is thought this much better at each tick, so that it is tried again in seconds. */
   private static final int FORGIVENESS = 64;
 
-  private final List<Address> seeds;
+  private List<Address> seeds;
+  private final Supplier<List<Address>> latestSeeds;
+
+  /** Tried while no node is alive. They become the seeds once the store answers at one. */
+  private List<Address> candidates = List.of();
+
   private final String zone;
   private final Function<Address, NodeConnection> connect;
   private final Map<Address, NodeConnection> connections = new LinkedHashMap<>();
@@ -93,7 +99,12 @@ final class NodeConnections {
   /** What the client knows of its store, once some node has spoken. */
   record Known(long clusterId, long clientId, KeyHasher hasher, ReplicaSets sets) {}
 
-  NodeConnections(List<Address> seeds, String zone, Function<Address, NodeConnection> connect) {
+  NodeConnections(
+      List<Address> seeds,
+      Supplier<List<Address>> latestSeeds,
+      String zone,
+      Function<Address, NodeConnection> connect) {
+    this.latestSeeds = latestSeeds;
     this.seeds = seeds;
     this.zone = zone;
     this.connect = connect;
@@ -164,6 +175,10 @@ final class NodeConnections {
           .filter(member -> !zone.isEmpty() && member.zone().equals(zone))
           .forEach(member -> inOwnZone.add(member.id()));
     }
+    if (candidates.contains(from.address)) {
+      seeds = candidates;
+      strangers.retainAll(seeds);
+    }
     strangers.remove(from.address);
     from.node = welcome.node();
     idsFound.put(from.address, from.node);
@@ -210,6 +225,7 @@ final class NodeConnections {
       anyAlive |= isAlive(connection);
     }
     replaced = !anyAlive && strangers.size() > seeds.size() / 2;
+    candidates = anyAlive || ticks < STRANGER_TICKS ? List.of() : latestSeeds.get();
     lagDetector.tick(highestRound);
     requiredRound = lagDetector.requiredRound();
     for (NodeConnection connection : connections()) {
@@ -348,6 +364,7 @@ final class NodeConnections {
   /** Keeps a link to each seed, and to each member that no seed is a name for. */
   private void redial() {
     Set<Address> wanted = new LinkedHashSet<>(seeds);
+    wanted.addAll(candidates);
     for (Member member : layout().map(Layout::members).orElse(List.of())) {
       if (seeds.stream()
           .noneMatch(seed -> Objects.equals(idsFound.get(seed), member.id()) && isKnown(seed))) {

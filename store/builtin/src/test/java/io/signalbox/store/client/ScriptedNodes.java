@@ -33,10 +33,11 @@ final class ScriptedNodes {
             .mapToObj(id -> new Member(id, SimulatedCluster.address(id), "", true, false))
             .toList();
     Layout layout = Planner.first(members, 3, 1).withVoters(VOTERS);
-    dispatcher = new Dispatcher(loop, network, "test", List.of(), "");
+    dispatcher = new Dispatcher(loop, network, "test", List.of(), List::of, "");
     nodes =
         new NodeConnections(
             members.stream().map(Member::address).toList(),
+            List::of,
             "",
             address -> new NodeConnection(dispatcher, loop, network, address, "test"));
     nodes.tick();
