@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
@@ -106,6 +107,7 @@ public final class Tls {
 
   private void accept(Channel socket, Address peer) {
     install(socket, accepting.newHandler(socket.alloc()), peer, isForClients);
+    socket.pipeline().addFirst(new UnlessAbandoned());
   }
 
   private void install(Channel socket, SslHandler handler, Address peer, boolean splitsFrames) {
@@ -179,6 +181,21 @@ public final class Tls {
   /** Netty blames the handshake when nothing listens, and tells that apart only in its words. */
   private static boolean neverConnected(Throwable cause) {
     return String.valueOf(cause.getMessage()).startsWith("SslHandler removed");
+  }
+
+  /** In a crowd, the handshakes of those who have given up would hold up their next attempts. */
+  private static final class UnlessAbandoned extends ChannelInboundHandlerAdapter {
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // Its link hears of the close.
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      if (Arrivals.hasEnded((SocketChannel) context.channel())) {
+        ((ByteBuf) message).release();
+        context.close();
+      } else {
+        context.pipeline().remove(this);
+        context.fireChannelRead(message);
+      }
+    }
   }
 
   /** Lets a link's first byte decide whether it has TLS. */
