@@ -11,7 +11,7 @@ And under a limit that was in debt, a session's try remove of its own ephemeral 
 
 **Fix.** `Reach` says how far below its path each request goes, and `OwnDeletes` which steps remove. Neither switch has a default.
 
-- A request must pass the limits below its path too. It pays a token there, and the rest once its reply shows what it has reached.
+- A request pays the limits below its path once its reply shows what it has reached, and must pass them while such requests are in debt there.
 - A listing pays there for its bytes, and a read for each directory.
 - A recursive remove goes alone, and pays a write for each node. Its subtree is counted just before it (`RemovalCount`).
 - A try remove or a recursive remove of a session's own ephemeral is a release, if it will succeed.
@@ -22,7 +22,9 @@ And under a limit that was in debt, a session's try remove of its own ephemeral 
 | A count in its reply | It would change receipts, and the frames between servers. |
 | **Count first, and only under a limit** | Chosen. It misses what others create in between, which they have paid for. |
 
-**Cost.** Under a limit, a recursive remove reads its subtree twice. A recursive request from above waits while a limit below is in debt. Without that wait nothing would slow it.
+**Cost.** Under a limit, a recursive remove reads its subtree twice.
+
+**What a second model found in that fix.** At first every request from above had to pass the limits below. One team that was over its limit then got everybody hung up on who counted the root's descendants.
 
 **Not done.** `top` still counts a recursive remove as one write, and a count of descendants pays one read.
 

@@ -95,6 +95,21 @@ class KeeperLimitsTest extends WithOperator {
     assertThat(rig.now().minus(start)).isBetween(ofMillis(1200), ofMillis(2600));
   }
 
+  @Test
+  void aTeamThatIsOverItsLimitHoldsUpNobodyAbove() {
+    limit(path("/teams/reports"), 0, 10, 0, 0);
+    for (int hog = 0; hog < 80; hog++) {
+      rig.connect(0).send(Client.get("/teams/reports", false));
+    }
+    rig.runFor(ofMillis(100));
+    Duration start = rig.now();
+
+    client.must(listWith("/teams", false, Extensions.ALL, true, true));
+    client.must(listRecursive("/teams", 9999));
+
+    assertThat(rig.now().minus(start)).isLessThan(ofMillis(300));
+  }
+
   static Stream<Op> releases() {
     return Stream.of(
         tryRemove("/teams/lock", -1),

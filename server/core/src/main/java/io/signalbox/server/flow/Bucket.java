@@ -38,6 +38,9 @@ public final class Bucket {
   private double lent;
   private long suppliedNanos;
 
+  /** Until when its rate would be paying for what requests from above its path have reached. */
+  private long reachedUntilNanos;
+
   /** The rate is that of all servers together, and the share is this one's. */
   public Bucket(long perSecond, double share, Counts counts, long nowNanos) {
     this.perSecond = perSecond;
@@ -46,6 +49,7 @@ public final class Bucket {
     this.capacity = Math.max(1, share / BURSTS_A_SECOND);
     this.supplied = capacity;
     this.suppliedNanos = nowNanos;
+    this.reachedUntilNanos = nowNanos;
   }
 
   public long perSecond() {
@@ -89,6 +93,15 @@ public final class Bucket {
 
   synchronized void lend(long tokens) {
     lent += tokens;
+  }
+
+  synchronized void noteReached(long tokens, long nowNanos) {
+    long owedNanos = Math.max(0, reachedUntilNanos - nowNanos);
+    reachedUntilNanos = nowNanos + owedNanos + (long) (1e9 * tokens / perSecond);
+  }
+
+  synchronized boolean isOwedFromAbove(long nowNanos) {
+    return reachedUntilNanos - nowNanos > 0;
   }
 
   /** How long a ticket must yet wait, if the share stays as it is. */

@@ -20,8 +20,7 @@ public enum Reach {
   /** No request has one by default, so a new one does not compile until this says so. */
   public static Reach of(Request request) {
     return switch (request) {
-      case Request.RemoveRecursive _, Request.ListRecursive _, Request.CountDescendants _ ->
-          SUBTREE;
+      case Request.RemoveRecursive _, Request.ListRecursive _ -> SUBTREE;
       case Request.FilteredList list -> list.withStats() || list.withData() ? CHILDREN : NODE;
       case Request.Create _,
           Request.Delete _,
@@ -36,6 +35,7 @@ public enum Reach {
           Request.GetChildren _,
           Request.GetAcl _,
           Request.ListPage _,
+          Request.CountDescendants _,
           Request.GetEphemerals _,
           Request.Sync _,
           Request.AddWatch _,
@@ -65,9 +65,7 @@ public enum Reach {
   /** The paths below its own that a read's answer shows, in order, each with its bytes there. */
   static SequencedMap<String, Integer> shownBy(Request.Read read, ByteBuffer answer) {
     SequencedMap<String, Integer> shown = new LinkedHashMap<>();
-    for (int left = read instanceof Request.CountDescendants ? 0 : answer.getInt();
-        left > 0;
-        left--) {
+    for (int left = answer.getInt(); left > 0; left--) {
       byte[] text = new byte[answer.getInt()];
       answer.get(text);
       String name = new String(text, UTF_8);

@@ -63,6 +63,16 @@ final class Tap {
     }
   }
 
+  /** For what a request from above its path has reached. */
+  void chargeForReached(long amount) {
+    charge(amount);
+    bucket.noteReached(amount, loop.nowNanos());
+  }
+
+  boolean isOwedFromAbove() {
+    return bucket.isOwedFromAbove(loop.nowNanos());
+  }
+
   void chargeForWaived(long amount) {
     if (nanosUntilSupplied() < MAX_WAIVED_DEBT.toNanos()) {
       charge(amount);

@@ -98,17 +98,27 @@ public final class Tariff {
 
   /**
    * Adds to the last bill the limits below the paths that the request names, as far as it may
-   * {@link Reach}. It must pass those too, but pays only a token until its reply shows what it met.
+   * {@link Reach}. It must pass only those to which such requests are in debt, so a subtree's own
+   * load holds up nobody above it. It pays for what it has met when its reply shows that.
    */
   List<Tap> billBelow(Request request) {
     List<? extends Request> steps = hasSubtrees() ? Reach.stepsOf(request) : List.of();
     for (int i = 0; i < steps.size(); i++) {
       Request step = steps.get(i);
       if (Reach.of(step) != Reach.NODE) {
-        below(step).values().forEach(taps -> add(taps, step instanceof Request.Write, 1));
+        for (Taps taps : below(step).values()) {
+          addIfOwed(step instanceof Request.Write ? taps.writes : taps.reads);
+          addIfOwed(taps.bytes);
+        }
       }
     }
     return billed;
+  }
+
+  private void addIfOwed(@Nullable Tap tap) {
+    if (tap != null && tap.cost == 0 && tap.isOwedFromAbove()) {
+      raise(tap, 1);
+    }
   }
 
   /** The subtrees whose nodes a request's recursive removes are charged for. */
@@ -141,7 +151,7 @@ public final class Tariff {
         .forEach(
             (path, taps) -> {
               if (taps.writes != null) {
-                taps.writes.charge(nodes.getOrDefault(path, 1L) - 1);
+                taps.writes.chargeForReached(nodes.getOrDefault(path, 0L));
               }
             });
   }
@@ -167,7 +177,7 @@ public final class Tariff {
       }
       lastParent = parent;
     }
-    billed.forEach(tap -> tap.charge(tap.cost - 1));
+    billed.forEach(tap -> tap.chargeForReached(tap.cost));
   }
 
   /** The limits that a single request may reach below its path, by their paths. */
