@@ -29,6 +29,7 @@ public final class Simulation {
   private final RandomGenerator random;
   private long nowNanos;
   private long nextSequence;
+  private long itemCount;
   private SimulatedLoop lastLoop;
 
   /** The loop whose task is running, or null. */
@@ -53,6 +54,11 @@ public final class Simulation {
   /** How many tasks have been made so far. Two runs that differ at all soon differ in this. */
   public long taskCount() {
     return nextSequence;
+  }
+
+  /** How many {@linkplain Loop#noteWork items} its loops have handled so far. */
+  public long itemCount() {
+    return itemCount;
   }
 
   /** The process whose task ran last, and so the one that threw. Null if it was nobody's task. */
@@ -270,6 +276,7 @@ public final class Simulation {
 
     @Override
     public void noteWork(int items) {
+      itemCount += items;
       itemsOfTask += items;
       if (itemsOfTask > MAX_ITEMS_OF_A_TASK) {
         throw new AssertionError("one task has handled " + itemsOfTask + " items");

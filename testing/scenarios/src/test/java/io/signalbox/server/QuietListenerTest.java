@@ -93,6 +93,24 @@ class QuietListenerTest {
     writer.must(exists("/lock", false));
   }
 
+  /** It pings T/3 after it has read its last event. Node.js may do that however late. */
+  @ParameterizedTest
+  @CsvSource({"false, 10300, true", "false, 10700, false", "true, 12500, true"})
+  void anOwnerThatPingsOnlyWhenQuietHasAllTheTimeThatAMoveLeaves(
+      boolean isNode, int silentMillis, boolean stays) {
+    Client quiet = listener.sameSession(listener.lastZxid);
+    quiet.likeGo = isNode;
+    quiet.connect(0);
+    quiet.ping();
+    quiet.must(create("/lock", EPHEMERAL), exists("/route", true));
+
+    rig.runFor(ofSeconds(4));
+    writer.must(set("/route", "x"));
+    rig.runFor(ofMillis(silentMillis - 4000));
+
+    assertThat(quiet.isConnected()).isEqualTo(stays);
+  }
+
   /** As Rust's clients, whose pings may be a little late too. */
   @Test
   void anOwnerThatPingsSeldomIsNotSentOn() {

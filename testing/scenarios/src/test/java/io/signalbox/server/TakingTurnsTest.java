@@ -24,10 +24,13 @@ import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.proto.DeleteRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rule of server/flow-control.md: at its limits a loop gets slow, and starves nobody. */
 class TakingTurnsTest {
@@ -75,18 +78,72 @@ class TakingTurnsTest {
   /** Their machines or the network are then swamped, and the others' pings would be late next. */
   @ParameterizedTest
   @ValueSource(ints = {0, 5})
-  void aCrowdIsToldMoreSlowlyIfSomeOfItCannotKeepUp(int stalled) {
+  void aCrowdIsToldMoreSlowlyIfSomeOfItsPingsAreLate(int stalled) {
     List<Client> listeners = listeners(100);
-    listeners.subList(0, stalled).forEach(Client::stopReading);
-    // The others' kernels take all, as real ones do of a reader that keeps up.
-    listeners.subList(stalled, 100).forEach(Client::fallBehind);
-    listeners.subList(stalled, 100).forEach(Client::resumeReading);
+    for (Client late : listeners.subList(0, stalled)) {
+      late.must(create("/owner-" + late.session, EPHEMERAL));
+      late.pinging = false;
+    }
+    rig.runFor(ofSeconds(6));
 
     writer.must(multi(times(1000, i -> create(path(i, 600), PERSISTENT))));
     Duration sent = rig.now();
-    rig.await(() -> listeners.getLast().frames.size() == 1001);
+    rig.await(() -> listeners.getLast().frames.size() == 1001 + stalled);
 
     assertThat(rig.now().minus(sent).compareTo(ofMillis(200)) > 0).isEqualTo(stalled > 0);
+  }
+
+  /** Looking at each change for each of them would take a real loop longer than they wait. */
+  @Test
+  void aBacklogThatAnAclHidesIsPassedOverAtOnce() {
+    List<Client> listeners = listeners(100);
+    listeners.forEach(Client::stopReading);
+    ACL closed = new ACL(2, new Id("world", "anyone")); // It lets anybody write, and nobody read.
+    writer.must(create("/secret", PERSISTENT), Client.setAcl("/secret", closed));
+
+    writer.must(multi(times(20_000, _ -> set("/secret", ""))), create("/open", PERSISTENT));
+    listeners.forEach(Client::resumeReading);
+    rig.await(() -> listeners.stream().allMatch(it -> it.events().contains("CREATED /open")));
+
+    assertThat(rig.simulation.itemCount()).isLessThan(30_000);
+    assertThat(listeners).allMatch(it -> it.events().size() == 2);
+  }
+
+  /** A reply must not pass them, and together they would take the loop and its memory. */
+  @Test
+  void aCrowdThatClosesAmidItsBacklogIsHungUpOnAndLosesItsLocksAtOnce() {
+    List<Client> listeners = listeners(100);
+    listeners.forEach(it -> it.must(create("/lock-" + it.session, EPHEMERAL)));
+    listeners.forEach(it -> it.throttleReplies(100_000));
+    writer.must(multi(times(5000, i -> create("/" + i, PERSISTENT))));
+
+    List<Integer> xids = listeners.stream().map(it -> it.send(Client.close())).toList();
+    rig.runFor(ofMillis(500));
+    assertThat(writer.call(list("/", false)).children()).noneMatch(it -> it.startsWith("lock"));
+
+    rig.runFor(ofSeconds(5));
+    assertThat(listeners.getFirst().isConnected()).isFalse();
+    assertThat(listeners.getFirst().hasReply(xids.getFirst())).isFalse();
+  }
+
+  @Test
+  void longRestoresHoldUpNoShortOne() {
+    List<Client> caches = IntStream.range(0, 12).mapToObj(_ -> rig.connect(1)).toList();
+    caches.forEach(client -> client.outcomes(times(5000, i -> exists("/" + i, true))));
+    List<String> paths = IntStream.range(0, 50).mapToObj(i -> "/" + i).toList();
+    Client modest = rig.connect(1);
+    modest.outcomes(times(50, i -> exists(paths.get(i), true)));
+    rig.store.setSyncTime(ofMillis(100));
+
+    caches.forEach(Client::cut);
+    caches.forEach(cache -> cache.beginToConnect(0));
+    rig.runFor(ofMillis(300));
+    modest.cut();
+    modest.beginToConnect(0);
+    int list = modest.send(modest.setWatches(List.of(), paths, List.of()));
+    rig.runFor(ofMillis(800));
+
+    assertThat(modest.hasReply(list)).isTrue();
   }
 
   @Test
@@ -160,6 +217,35 @@ class TakingTurnsTest {
       stream(ofSeconds(45));
       assertThat(rig.keys(key -> key.startsWith("l"))).hasSizeLessThan(25_000);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a reconnect, calls wait until the replay has caught up",
+      withExceptions = LockStays.class)
+  void soIsOneThatHasReconnected() {
+    writer.must(create("/feed", PERSISTENT), create(LONG, PERSISTENT));
+    Client listener = listeners(1).getFirst();
+    listener.must(create("/lock", EPHEMERAL));
+    listener.cut();
+    stream(ofSeconds(4));
+    listener.connect(0);
+    listener.throttleReplies(640_000);
+    listener.send(listener.setPersistentWatches(List.of(), List.of("/")));
+    stream(ofSeconds(2));
+
+    listener.send(delete("/lock"));
+    stream(ofSeconds(10));
+
+    assertThat(listener.isConnected()).isTrue();
+    if (writer.call(exists("/lock", false)).error() == ErrorCode.OK) {
+      throw new LockStays();
+    }
+  }
+
+  /** The failure that is expected, as opposed to one in setting it up. */
+  private static final class LockStays extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   /** A round of whole batches would take longer than a client waits. None of them pings. */

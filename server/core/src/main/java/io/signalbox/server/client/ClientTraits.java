@@ -212,6 +212,11 @@ public final class ClientTraits {
     return has(SHORT_HANDSHAKE);
   }
 
+  /** That thread also runs its handlers, so it may ping any time after its last frame was sent. */
+  public boolean mayReadLate() {
+    return mayBeNode();
+  }
+
   /** Node.js has no timeout for a silent server, and that of Go for a handshake is long. */
   public boolean mayWaitForEver() {
     return has(SHORT_HANDSHAKE);

@@ -86,7 +86,7 @@ public final class Accounts {
 
   /** The most that is kept for many connections at once. Its keeper must see to that. */
   public long maxSharedBytes() {
-    return limitBytes * 3 / 4;
+    return limitBytes / 2;
   }
 
   /** So much is now kept for many connections at once, and none of them is charged for it. */

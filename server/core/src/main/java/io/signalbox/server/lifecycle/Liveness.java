@@ -332,8 +332,13 @@ final class Liveness extends LeaseRenewal {
    * frames are stuck, it would leave only when its session is about to expire.
    */
   private boolean isKeptByEvents(long nowNanos) {
+    long stuckNanos =
+        connection.traits().mayPingOnlyWhenQuiet()
+            ? Deadlines.stuckIfQuiet(timeoutMillis())
+            : Deadlines.stuck(timeoutMillis());
     return connection.isServing()
-        && nowNanos - heardNanos() > Deadlines.stuck(timeoutMillis())
+        && !connection.traits().mayReadLate()
+        && nowNanos - heardNanos() > stuckNanos
         && nowNanos - connection.sentNanos() < Deadlines.trust(timeoutMillis());
   }
 

@@ -256,10 +256,9 @@ final class ManagedConnection extends Connection implements ConnectionState.Fact
     watcher().noteSessionClosed();
     Runnable answer =
         () -> {
-          if (isOpen()) {
-            if (!lacksLogin()) {
-              watcher().deliver(version);
-            }
+          if (isOpen() && !lacksLogin() && !watcher().deliverLast(version)) {
+            end(Ending.CUT_OFF);
+          } else if (isOpen()) {
             replyToOldest(version, Reply.EMPTY, nowNanos());
             sendWithoutLease(nowNanos());
             end(Ending.ALL_SENT);

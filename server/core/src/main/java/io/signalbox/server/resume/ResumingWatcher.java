@@ -71,7 +71,8 @@ public final class ResumingWatcher extends Watcher {
   private void perform(Effect effect) {
     Loop loop = context.loop();
     switch (effect) {
-      case Action.LOAD_MORE -> requireNonNull(loader).readOn();
+      case Action.LOAD_MORE ->
+          turn.awaitToReadOn(watches.all().size(), requireNonNull(loader)::readOn);
       case Effect.Redirect it -> {
         loader = null;
         turn.resize(it.subscriptions().size());

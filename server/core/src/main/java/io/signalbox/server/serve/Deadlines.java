@@ -22,6 +22,7 @@ import java.util.OptionalLong;
  *   latePing                           1.6     10.3   its ping has come
  *   slowestPing                        3.0     20.3   so has that of any client
  *   stuck                              3.0     22.5   one that events keep here is sent on
+ *   stuckIfQuiet                       3.0     28.5   so is one whose pings they may put off
  * After the last frame to a client
  *   lastChance                         2.0     19     the next must leave
  *   trust                              2.7     20     it gives up its locks, and moves
@@ -95,6 +96,11 @@ public final class Deadlines {
   /** It would have left by now had it been sent nothing, and still has time to move. */
   public static long stuck(int timeoutMillis) {
     return trust(timeoutMillis) + Math.max(PING_JITTER, ping(timeoutMillis) / 4);
+  }
+
+  /** The same for a client that may not ping until it has read all, which gets the most time. */
+  public static long stuckIfQuiet(int timeoutMillis) {
+    return Math.max(stuck(timeoutMillis), lifetime(timeoutMillis) - 3 * TIME_TO_MOVE);
   }
 
   public static long lastChance(int timeoutMillis) {

@@ -84,6 +84,11 @@ record WatchingClient(Session session, Connection connection, Lease lease) imple
   }
 
   @Override
+  public boolean awaitsLease() {
+    return connection.hasHeldFrames();
+  }
+
+  @Override
   public void limitKernelBuffer(int bytes) {
     connection.link.limitKernelBuffer(bytes);
   }

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * <i>slice</i> of them each. Together they get about as much of the loop as all its other work, and
  * its sockets and timers come between their turns. Sizes are the changes' weights.
  *
- * <p>If many of a crowd cannot take their turns, since their links are full or their pings late,
- * the events are swamping their machines or the network. That would soon cost them their sessions,
- * so the line then rests for most of the time.
+ * <p>If some of a crowd cannot take their turns, since their pings are late, the events are
+ * swamping their machines or the network. That would soon cost them their sessions, so the line
+ * then rests for most of the time.
  */
 final class BacklogLine {
   /** What a session may be told without a turn, and the least slice: some sixty events. */
@@ -60,8 +60,12 @@ final class BacklogLine {
     this.loop = loop;
     this.swampedUntilNanos = loop.nowNanos();
     // Each slow client's link holds up to two shares of this.
-    this.roundBytes =
-        Math.min(MAX_ROUND_BYTES, (accounts.limitBytes() - accounts.maxSharedBytes()) / 2);
+    this.roundBytes = Math.min(MAX_ROUND_BYTES, accounts.limitBytes() / 8);
+  }
+
+  /** What each of those who are behind may have on its way. */
+  long shareBytes() {
+    return Math.max(FEW_BYTES, roundBytes / Math.max(1, places));
   }
 
   private void schedule(long restNanos) {
@@ -79,7 +83,7 @@ final class BacklogLine {
     long maxBytes = Math.clamp(othersBytes, MIN_TASK_BYTES, MAX_TASK_BYTES);
     long bytes = 0;
     while (bytes < maxBytes && waiting.poll() instanceof Place place) {
-      int share = Math.clamp(roundBytes / Math.max(1, places), FEW_BYTES, Link.MAX_UNSENT_BYTES);
+      int share = (int) Math.min(shareBytes(), Link.MAX_UNSENT_BYTES);
       bytes += Math.min(share, MAX_SLICE_BYTES);
       place.takeTurn(share);
     }
@@ -136,16 +140,15 @@ final class BacklogLine {
         isLimited = true;
         client.limitKernelBuffer(bytes);
       }
-      boolean hasRoom = !hasLeft && client.hasSentAllBut(bytes);
-      if (hasRoom) {
+      if (!hasLeft && client.hasSentAllBut(bytes)) {
         sliceBytes = Math.min(bytes, MAX_SLICE_BYTES);
         client.wake();
         sliceBytes = 0;
       }
-      setStalled(!hasLeft && !(hasRoom && client.isReady()));
     }
 
-    private void setStalled(boolean is) {
+    /** Its events wait for a ping of its client, or no longer do. */
+    void setStalled(boolean is) {
       stalled += (is ? 1 : 0) - (isStalled ? 1 : 0);
       isStalled = is;
     }

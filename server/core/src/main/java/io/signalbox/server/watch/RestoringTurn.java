@@ -8,11 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One connection's turn in {@link Lane#RESTORING}. Sessions that have yet to restore their watches
- * have one share of that lane, and replays have another.
+ * have one share of that lane, those with over a page of them another, and replays a third.
  */
 public final class RestoringTurn {
   private final StoreContext context;
   private @Nullable Turn turn;
+  private boolean isLong;
 
   public RestoringTurn(StoreContext context) {
     this.context = context;
@@ -21,6 +22,17 @@ public final class RestoringTurn {
   /** Asks for room for a page of subscriptions, and tells whether the lane has that now. */
   public boolean awaitToRestore(Runnable start) {
     return await("restores", pageRows(), start).isInShare();
+  }
+
+  /** Reads on behind so many subscriptions. It may take seconds if they have filled a page. */
+  public void awaitToReadOn(int rows, Runnable start) {
+    if (isLong || turn == null || rows < pageRows()) {
+      start.run();
+    } else {
+      isLong = true;
+      end();
+      var _ = await("long restores", rows, start);
+    }
   }
 
   /** Runs the task at once if it has a turn, or the last page has had only a few rows. */

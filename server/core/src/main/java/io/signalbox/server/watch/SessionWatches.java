@@ -14,6 +14,7 @@ import io.signalbox.server.schema.events.WatchTables;
 import io.signalbox.server.schema.keys.Watch;
 import io.signalbox.server.watch.LocalSubscription.State;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -628,9 +629,9 @@ public final class SessionWatches implements HeldWatches {
     undeliveredBytes -= changes().remove().weightBytes();
     takenZxid = change.zxid();
     mayOweUnnamed |= !fires && concerned.stream().anyMatch(LocalSubscription::isUnused);
+    // One event serves every watch that it concerns, at the client and so here.
+    boolean isSent = fires && client.tell(change);
     if (fires) {
-      // One event serves every watch that it concerns, at the client and so here.
-      boolean isSent = client.tell(change);
       for (LocalSubscription local : concerned) {
         spend(local, change, isSent);
       }
@@ -641,7 +642,9 @@ public final class SessionWatches implements HeldWatches {
     for (LocalSubscription local : concerned) {
       if (local.log instanceof SharedChanges.Log log
           && log.get(local.position).compareTo(change) <= 0) {
-        readOn(local, log, throughZxid);
+        boolean wasHidden =
+            fires && !isSent && Arrays.equals(log.get(local.position).acl(), change.acl());
+        readOn(local, log, throughZxid, wasHidden);
       }
     }
     if (changes().isEmpty()) {
@@ -650,11 +653,17 @@ public final class SessionWatches implements HeldWatches {
     return true;
   }
 
-  /** A spent watch can be set again only by a reply that follows the events through the zxid. */
-  private void readOn(LocalSubscription local, SharedChanges.Log log, long throughZxid) {
-    local.position++;
+  /**
+   * It passes over what cannot fire the watch, or its client would hear nothing for long. A spent
+   * watch can be set again, and a login count, only after the events through the zxid.
+   */
+  private void readOn(
+      LocalSubscription local, SharedChanges.Log log, long throughZxid, boolean wasHidden) {
+    long position = local.position++;
     if (local.is(State.IDLE) && !local.isUnused() && !watcher.isResuming()) {
       local.position = log.firstAfter(throughZxid, local.position);
+    } else if (wasHidden && local.is(State.ARMED) && !watcher.isResuming()) {
+      local.position = Math.max(local.position, log.lastOfRun(throughZxid, position));
     }
     if (local.position == log.end()) {
       local.leaveLog();

@@ -4,11 +4,13 @@ import io.signalbox.server.flow.Accounts;
 import io.signalbox.server.schema.events.Change;
 import io.signalbox.server.schema.keys.Watch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * change costs the same time and memory however many listen.
  */
 final class SharedChanges {
-  private record Entry(Change change, long bytesBefore) {}
+  /** A <i>run</i> is of consecutive changes with one ACL, and is named by its first position. */
+  private record Entry(Change change, long bytesBefore, long run) {}
 
   private final Map<Watch, Log> logs = new LinkedHashMap<>();
   private final Accounts accounts;
@@ -64,7 +67,9 @@ final class SharedChanges {
     void append(List<Change> changes) {
       long before = endBytes;
       for (Change change : changes) {
-        entries.add(new Entry(change, endBytes));
+        boolean goesOn =
+            !entries.isEmpty() && Arrays.equals(entries.getLast().change.acl(), change.acl());
+        entries.add(new Entry(change, endBytes, goesOn ? entries.getLast().run : end()));
         endBytes += change.weightBytes();
       }
       count(endBytes - before);
@@ -80,20 +85,34 @@ final class SharedChanges {
     }
 
     Change get(long position) {
-      return entries.get((int) (position - first)).change;
+      return entry(position).change;
+    }
+
+    private Entry entry(long position) {
+      return entries.get((int) (position - first));
     }
 
     /** The weight of the changes from there on. */
     long bytesFrom(long position) {
-      return position == end() ? 0 : endBytes - entries.get((int) (position - first)).bytesBefore;
+      return position == end() ? 0 : endBytes - entry(position).bytesBefore;
     }
 
     /** The first position from there on whose change comes after the zxid, or else the end. */
     long firstAfter(long zxid, long position) {
+      return firstThatIsNot(it -> it.change.zxid() <= zxid, position);
+    }
+
+    /** The last position through the zxid up to which all changes have the ACL of this one. */
+    long lastOfRun(long zxid, long position) {
+      long run = entry(position).run;
+      return firstThatIsNot(it -> it.run == run && it.change.zxid() <= zxid, position) - 1;
+    }
+
+    private long firstThatIsNot(Predicate<Entry> isPassed, long position) {
       long low = position;
       for (long high = end(); low < high; ) {
         long middle = (low + high) >>> 1;
-        if (get(middle).zxid() <= zxid) {
+        if (isPassed.test(entry(middle))) {
           low = middle + 1;
         } else {
           high = middle;

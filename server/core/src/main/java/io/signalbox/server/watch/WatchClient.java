@@ -45,6 +45,9 @@ public interface WatchClient extends ClientView {
   /** Whether its link has less than so much to send. If not, it is woken when that may change. */
   boolean hasSentAllBut(int bytes);
 
+  /** Whether frames are held until a heartbeat has counted. */
+  boolean awaitsLease();
+
   /** From now on its kernel keeps only about so much that its machine has no room for. */
   void limitKernelBuffer(int bytes);
 

@@ -177,6 +177,9 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
    * it has asked again, which it does when it is woken, or a call has come or been answered.
    */
   public boolean advance() {
+    if (behind != null) {
+      behind.setStalled(client.awaitsLease());
+    }
     if (step != Step.NONE
         || (isPacedReplay()
             && redirection == null
@@ -336,6 +339,15 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
     } else if (behind == null) {
       behind = feedReader.backlogs.new Place(client);
     }
+  }
+
+  /**
+   * For a session that has ended. Queues the events through the version and says so, unless they
+   * are more than its share of the loop's memory.
+   */
+  public boolean deliverLast(long version) {
+    watches.deliver(version, feedReader.backlogs.shareBytes(), false);
+    return !watches.isPaused();
   }
 
   private void leaveLine() {
