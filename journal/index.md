@@ -8,16 +8,16 @@ If you are new here, begin with [the twenty to read first](read-first.md).
 | Area | What it covers | Decisions | Bugs |
 |---|---|---|---|
 | architecture | The goals, the store contract, the keys and the modules | [12](#decisions-architecture) |  |
-| store | Raft, replication, disks and FoundationDB | [30](#decisions-store) | [54](#bugs-store) |
-| requests | The read and write paths, contention and their speed | [32](#decisions-requests) | [13](#bugs-requests) |
-| sessions | Handshakes, heartbeats, expiry, ephemerals and locks | [28](#decisions-sessions) | [57](#bugs-sessions) |
-| watches | Subscriptions, events and catching up after a reconnect | [25](#decisions-watches) | [49](#bugs-watches) |
-| clients | The wire protocol and the client libraries | [7](#decisions-clients) | [22](#bugs-clients) |
-| capacity | Overload, memory, quotas and a full store | [15](#decisions-capacity) | [26](#bugs-capacity) |
-| security | ACLs, authentication, TLS and the audit log | [8](#decisions-security) | [11](#bugs-security) |
-| recovery | Backup, restore, the archive and the standby | [17](#decisions-recovery) | [51](#bugs-recovery) |
-| migration | Import, export and planned moves | [7](#decisions-migration) | [26](#bugs-migration) |
-| operations | Installing, upgrading, monitoring and the commands | [26](#decisions-operations) | [14](#bugs-operations) |
+| store | Raft, replication, disks and FoundationDB | [30](#decisions-store) | [61](#bugs-store) |
+| requests | The read and write paths, contention and their speed | [32](#decisions-requests) | [15](#bugs-requests) |
+| sessions | Handshakes, heartbeats, expiry, ephemerals and locks | [28](#decisions-sessions) | [61](#bugs-sessions) |
+| watches | Subscriptions, events and catching up after a reconnect | [25](#decisions-watches) | [51](#bugs-watches) |
+| clients | The wire protocol and the client libraries | [7](#decisions-clients) | [26](#bugs-clients) |
+| capacity | Overload, memory, quotas and a full store | [17](#decisions-capacity) | [36](#bugs-capacity) |
+| security | ACLs, authentication, TLS and the audit log | [8](#decisions-security) | [13](#bugs-security) |
+| recovery | Backup, restore, the archive and the standby | [17](#decisions-recovery) | [57](#bugs-recovery) |
+| migration | Import, export and planned moves | [7](#decisions-migration) | [29](#bugs-migration) |
+| operations | Installing, upgrading, monitoring and the commands | [27](#decisions-operations) | [26](#bugs-operations) |
 | testing | The simulator, the checkers and the benchmark | [27](#decisions-testing) | [8](#bugs-testing) |
 
 The [measurements](#measurements) and the [experiments](#experiments) are not divided by area.
@@ -190,7 +190,9 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-08 [Limits are paid for before a step begins, from shares that follow use](decisions/capacity/limits-for-tenants.md)
 - 2027-01-08 [Quotas are counted before a store opens](decisions/capacity/quotas-before-the-opening.md)
 - 2027-01-09 [A lead of quotas, and a server's own zone](decisions/capacity/leads-and-unfinished-attempts.md)
+- 2027-01-10 [A window for dear reads](decisions/capacity/a-window-for-dear-reads.md)
 - 2027-01-10 [Admission over a slow store](decisions/capacity/admission-over-a-slow-store.md)
+- 2027-01-10 [The order of a loop's work](decisions/capacity/the-order-of-a-loops-work.md)
 
 ## Decisions: security
 
@@ -254,6 +256,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-08 [Saying what is missing](decisions/operations/missing-servers.md)
 - 2027-01-09 [Migrating a stopped cluster, and writing no old format](decisions/operations/migrating-a-stopped-cluster.md)
 - 2027-01-10 [A chart without a controller](decisions/operations/a-chart-without-a-controller.md)
+- 2027-01-10 [A copy has its counter from the start](decisions/operations/a-copy-has-its-counter-from-the-start.md)
 - 2027-01-10 [A day in the console: one server records, and all keep a copy](decisions/operations/a-day-in-the-console.md)
 - 2027-01-10 [A manual by task](decisions/operations/a-manual-by-task.md)
 - 2027-01-10 [A node's heap is sized in Java, and the unit shows the notes of restores](decisions/operations/sizing-the-heap-in-java.md)
@@ -354,6 +357,13 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [The store counted on a node whose disk hung](bugs/store/bug-the-store-counted-on-a-hung-disk.md)
 - 2027-01-09 [`force-rejoin` gave up a node that was only paused](bugs/store/bug-force-rejoin-gave-up-a-paused-node.md)
 - 2027-01-09 [`force-rejoin` left transactions half done](bugs/store/bug-a-force-tore-transactions.md)
+- 2027-01-10 [A late status stopped FoundationDB's commits](bugs/store/bug-a-late-status-stopped-foundationdbs-commits.md)
+- 2027-01-10 [A store node never gave up on a client that had gone silent](bugs/store/bug-a-store-node-never-gave-up-on-a-silent-client.md)
+- 2027-01-10 [An empty node was sent its data twice](bugs/store/bug-an-empty-node-was-sent-its-data-twice.md)
+- 2027-01-10 [An overload of FoundationDB expired idle clients](bugs/store/bug-an-overload-of-foundationdb-expired-idle-clients.md)
+- 2027-01-10 [Damage to a log was found only at the next start](bugs/store/bug-logs-were-never-scrubbed.md)
+- 2027-01-10 [FoundationDB refused counts and multis within the limits](bugs/store/bug-foundationdb-refused-counts-and-multis-within-the-limits.md)
+- 2027-01-10 [One hung file harmed the whole store, or ended its node](bugs/store/bug-one-hung-file-harmed-the-whole-store.md)
 
 ## Bugs: requests
 
@@ -369,6 +379,8 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-06 [Sessions that keep ending starve the writes to their nodes' parent](bugs/requests/bug-ending-sessions-starve-a-parents-writes.md) · current, but its holds were replaced by [one kind for both sides](decisions/sessions/one-kind-of-hold.md)
 - 2027-01-09 [A count that outlasted its version missed writes](bugs/requests/bug-a-long-count-missed-writes.md)
 - 2027-01-09 [A dead shard held up bystanders](bugs/requests/bug-a-dead-shard-held-up-bystanders.md)
+- 2027-01-10 [A container went together with its last child](bugs/requests/bug-a-container-went-with-its-last-child.md)
+- 2027-01-10 [A recursive remove got NOTEMPTY for a subtree that nobody touched](bugs/requests/bug-a-quiet-subtree-was-called-not-empty.md)
 - 2027-01-10 [A write took effect behind one that had thrown](bugs/requests/bug-a-write-landed-behind-one-that-threw.md)
 
 ## Bugs: sessions
@@ -430,6 +442,10 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [New ACLs kept locks on slow disks, and containers went late](bugs/sessions/bug-new-acls-kept-locks-on-slow-disks.md)
 - 2027-01-09 [One slow server kept dead clients' locks](bugs/sessions/bug-one-slow-server-kept-locks.md)
 - 2027-01-09 [Resumptions waited behind new sockets, or found no descriptor](bugs/sessions/bug-resumptions-waited-behind-new-sockets.md)
+- 2027-01-10 [A crowd of TLS handshakes outlasts its sessions](bugs/sessions/bug-a-crowd-of-tls-handshakes-outlasts-its-sessions.md)
+- 2027-01-10 [A suspect's write waited past its time](bugs/sessions/bug-a-suspects-write-waited-past-its-time.md)
+- 2027-01-10 [Events kept a client on a stuck connection](bugs/sessions/bug-events-kept-a-client-on-a-stuck-connection.md)
+- 2027-01-10 [Restoring watches starved the handshakes behind them](bugs/sessions/bug-restoring-watches-starved-handshakes.md)
 
 ## Bugs: watches
 
@@ -478,6 +494,8 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [Sessions were served across a gap in their events](bugs/watches/bug-sessions-were-served-across-a-gap.md) · replaced in part by [Time passed for a receipt of events](bugs/watches/bug-time-passed-for-a-receipt.md), [An expiry for a gap gave a lock two holders](bugs/watches/bug-a-gap-gave-a-lock-two-holders.md) and [A move copies the watch rows](decisions/migration/a-move-copies-the-watch-rows.md)
 - 2027-01-09 [Time passed for a receipt of events](bugs/watches/bug-time-passed-for-a-receipt.md) · replaced in part by [A listener of a fast stream expired at its next reconnect](bugs/watches/bug-a-fast-listener-expired.md)
 - 2027-01-09 [Whole lists of watches were doubted](bugs/watches/bug-whole-lists-were-doubted.md)
+- 2027-01-10 [A listener that was seconds behind was never served](bugs/watches/bug-a-listener-that-was-behind-was-never-served.md)
+- 2027-01-10 [A lost rack under recursive watches stopped every server](bugs/watches/bug-a-rack-under-recursive-watches-stopped-every-server.md)
 - 2027-01-10 [A replay held back the shared feed](bugs/watches/bug-a-replay-held-back-the-shared-feed.md)
 - 2027-01-10 [A watch that was set again made a piece of a list look like its last](bugs/watches/bug-a-watch-set-again-ended-a-list.md)
 - 2027-01-10 [Go got a spent watch's event again if its first connection had had no reply](bugs/watches/bug-go-went-unmarked.md) · replaced in part by [A call of Node.js never ended](bugs/clients/bug-a-call-of-node-never-ended.md)
@@ -505,8 +523,12 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [Node.js waited a timeout for its first reply](bugs/clients/bug-node-waited-for-its-first-reply.md)
 - 2027-01-09 [Node.js was answered out of turn](bugs/clients/bug-node-was-answered-out-of-turn.md)
 - 2027-01-10 [A call of Node.js never ended](bugs/clients/bug-a-call-of-node-never-ended.md)
+- 2027-01-10 [A client without a login kept getting events](bugs/clients/bug-a-client-without-a-login-kept-getting-events.md)
+- 2027-01-10 [A drain, a limit or a ban cut Node.js off in the middle of a frame](bugs/clients/bug-most-endings-tore-a-frame.md)
 - 2027-01-10 [A refused multi ended ClickHouse's session](bugs/clients/bug-a-refused-multi-ended-clickhouses-session.md)
+- 2027-01-10 [A required login killed Node.js, even with the password](bugs/clients/bug-a-required-login-killed-node.md)
 - 2027-01-10 [C 3.4 was never answered once it had pinged](bugs/clients/bug-c-was-never-answered-once-it-had-pinged.md)
+- 2027-01-10 [ClickHouse could not read tables that it had read on 0.5](bugs/clients/bug-clickhouse-could-not-read-a-large-table.md)
 
 ## Bugs: capacity
 
@@ -535,7 +557,17 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [One write with a long quota path stopped a server](bugs/capacity/bug-a-long-quota-path-stopped-a-server.md)
 - 2027-01-09 [Work under way exhausted a small heap](bugs/capacity/bug-work-under-way-exhausted-a-small-heap.md)
 - 2027-01-10 [A crowd of sessions outgrows a full store](bugs/capacity/bug-a-crowd-of-sessions-outgrows-a-full-store.md)
+- 2027-01-10 [A full backlog closed a crowd's connections](bugs/capacity/bug-a-full-backlog-closed-a-crowds-connections.md)
+- 2027-01-10 [A node whose disk had filled stayed out after the deletes](bugs/capacity/bug-a-node-with-a-full-disk-stayed-out.md)
+- 2027-01-10 [A write was refused for room that was free at its zxid](bugs/capacity/bug-a-write-was-refused-for-room-that-was-free.md)
+- 2027-01-10 [Compressed input took a loop's turns](bugs/capacity/bug-compressed-input-took-a-loops-turns.md)
 - 2027-01-10 [Ephemerals outgrew a full store, and a replaced node could not catch up](bugs/capacity/bug-ephemerals-outgrew-a-full-store.md)
+- 2027-01-10 [In an overload, busy clients heard nothing and left](bugs/capacity/bug-busy-clients-heard-nothing-and-left.md)
+- 2027-01-10 [Keeper's requests escaped a limit, and could not release a lock under one](bugs/capacity/bug-keepers-requests-escaped-a-limit.md)
+- 2027-01-10 [Node.js escaped its user's limit at each reconnect](bugs/capacity/bug-node-escaped-its-users-limit.md)
+- 2027-01-10 [Repeated recursive removes held a thread for seconds](bugs/capacity/bug-repeated-recursive-removes-held-a-thread.md)
+- 2027-01-10 [Short unsent frames filled the heap](bugs/capacity/bug-short-unsent-frames-filled-the-heap.md)
+- 2027-01-10 [Under a limit, one restart kept idle caches reconnecting for good](bugs/capacity/bug-a-limit-kept-caches-reconnecting.md)
 
 ## Bugs: security
 
@@ -550,6 +582,8 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [An imported session could be taken by its id](bugs/security/bug-an-imported-session-could-be-taken-by-its-id.md)
 - 2027-01-09 [Strangers could wipe the audit log, and read hidden names in the metrics](bugs/security/bug-strangers-wiped-the-audit-log-and-read-hidden-names.md)
 - 2027-01-09 [The audit log missed expiries](bugs/security/bug-the-audit-log-missed-expiries.md)
+- 2027-01-10 [A keytab that was briefly missing stopped clients for good](bugs/security/bug-a-missing-keytab-stopped-clients.md)
+- 2027-01-10 [The archiver and the standby never loaded a renewed certificate](bugs/security/bug-commands-never-loaded-a-renewed-certificate.md)
 
 ## Bugs: recovery
 
@@ -603,7 +637,13 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [Three seconds of a wrong clock ruined an archive](bugs/recovery/bug-a-wrong-clock-ruined-the-archive.md)
 - 2027-01-09 [Versions of lost history were given out again](bugs/recovery/bug-lost-versions-came-again.md)
 - 2027-01-09 [`force-rejoin` set zxids and names back, and nobody noticed](bugs/recovery/bug-force-rejoin-set-zxids-back.md) · replaced in part by [Each kind of loss had its own margin of names](bugs/recovery/bug-each-loss-had-its-own-margin.md)
+- 2027-01-10 [A paused import or standby missed that its store had lost writes](bugs/recovery/bug-a-paused-command-missed-that-its-store-lost-writes.md)
+- 2027-01-10 [A restore set names below those of a subtree's restore](bugs/recovery/bug-a-restore-fell-below-a-subtrees-restore.md)
 - 2027-01-10 [A slow clock made a restore's margin negative](bugs/recovery/bug-a-slow-clock-made-the-margin-negative.md)
+- 2027-01-10 [A stopped primary's backup shut out its successor's](bugs/recovery/bug-a-stopped-primarys-backup-shut-out-its-successors.md)
+- 2027-01-10 [A subtree's restore set names back, and left children out](bugs/recovery/bug-a-subtrees-restore-set-names-back-and-left-children-out.md)
+- 2027-01-10 [Backups in S3 stalled, passed over settings, and left files](bugs/recovery/bug-s3-stalled-and-passed-over-its-settings.md)
+- 2027-01-10 [`force-rejoin` kept old sessions' places in queues](bugs/recovery/bug-force-rejoin-kept-old-places-in-queues.md)
 
 ## Bugs: migration
 
@@ -633,6 +673,9 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [An import followed a log that ZooKeeper had abandoned](bugs/migration/bug-an-import-followed-an-abandoned-log.md)
 - 2027-01-09 [An incomplete import refused a zeroed log](bugs/migration/bug-an-incomplete-import-refused-a-zeroed-log.md)
 - 2027-01-10 [A move forgot a cold start](bugs/migration/bug-a-move-forgot-a-cold-start.md)
+- 2027-01-10 [A planned move took a backup from before the servers ran again](bugs/migration/bug-a-move-took-an-old-backup.md)
+- 2027-01-10 [An export gave lost versions out again](bugs/migration/bug-an-export-gave-lost-versions-again.md)
+- 2027-01-10 [An import dropped quotas that were past the limits](bugs/migration/bug-an-import-dropped-quotas-past-the-limits.md)
 
 ## Bugs: operations
 
@@ -649,7 +692,19 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [The console said what it did not know](bugs/operations/bug-the-console-said-what-it-did-not-know.md)
 - 2027-01-09 [The guides could neither empty a full store nor go back to 0.3](bugs/operations/bug-two-ways-out-did-not-work.md)
 - 2027-01-09 [`config` passed two values as one](bugs/operations/bug-config-passed-two-values-as-one.md)
+- 2027-01-10 [A combined node ran out of direct memory](bugs/operations/bug-a-combined-node-ran-out-of-direct-memory.md)
 - 2027-01-10 [A limit held calls back unseen](bugs/operations/bug-a-limit-held-calls-back-unseen.md)
+- 2027-01-10 [A pod's hook ran out of memory, and the store stopped](bugs/operations/bug-a-pods-hook-ran-out-of-memory.md)
+- 2027-01-10 [A pod's hook took doubt for an uninstall](bugs/operations/bug-a-pods-hook-took-doubt-for-an-uninstall.md)
+- 2027-01-10 [A removal deleted nodes that were made anew, and an overwrite was half made](bugs/operations/bug-a-removal-deleted-a-node-that-was-made-anew.md)
+- 2027-01-10 [A roll behind a balancer expired live clients](bugs/operations/bug-a-roll-behind-a-balancer-expired-live-clients.md)
+- 2027-01-10 [Copies guessed their counters, and set them last](bugs/operations/bug-copies-guessed-their-counters.md)
+- 2027-01-10 [No alert fired when no server pod ran](bugs/operations/bug-no-alert-fired-when-no-server-pod-ran.md)
+- 2027-01-10 [Servers never found store nodes that had all moved](bugs/operations/bug-servers-never-found-store-nodes-that-moved-together.md)
+- 2027-01-10 [The chart's address led to a lost machine](bugs/operations/bug-the-charts-address-led-to-a-lost-machine.md)
+- 2027-01-10 [The documented way to turn off the slow log stopped the server](bugs/operations/bug-turning-off-the-slow-log-stopped-the-server.md)
+- 2027-01-10 [Three commands gave wrong answers, and exited with 0](bugs/operations/bug-commands-that-were-wrong-and-succeeded.md)
+- 2027-01-10 [`may-stop` said yes without evidence](bugs/operations/bug-may-stop-said-yes-without-evidence.md)
 
 ## Bugs: testing
 
@@ -696,6 +751,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [The figures of release 0.6](measurements/closing-check-figures.md)
 - 2027-01-10 [The goals of 0.6, beside what was measured](measurements/the-goals-of-0.6.md)
 - 2027-01-10 [The main job after the first changes](measurements/the-main-job-after-the-first-changes.md)
+- 2027-01-10 [The main job before and after the order of work](measurements/the-main-job-beside-the-order-of-work.md)
 - 2027-01-10 [The main job with one sync and cores of its own](measurements/the-main-job-with-own-cores.md)
 - 2027-01-10 [The promises of 0.6, checked against clients' records](measurements/closing-check-promises.md)
 - 2027-01-10 [What applying costs](measurements/what-applying-costs.md)
@@ -729,6 +785,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-08 [What new seeds found in 0.4](experiments/what-new-seeds-found-in-0.4.md)
 - 2027-01-09 [Checking the promises before the release of 0.4](experiments/checking-the-promises-of-0.4.md)
 - 2027-01-10 [A newcomer on Kubernetes and in the code](experiments/a-newcomer-on-kubernetes-and-in-the-code.md)
+- 2027-01-10 [A shrink over narrow links](experiments/a-shrink-over-narrow-links.md)
 - 2027-01-10 [Breaking the last changes of 0.6](experiments/breaking-the-last-changes.md)
 - 2027-01-10 [Breaking the one sync and the five voters](experiments/breaking-the-one-sync.md)
 - 2027-01-10 [Breaking the tree commands](experiments/breaking-the-tree-commands.md)
