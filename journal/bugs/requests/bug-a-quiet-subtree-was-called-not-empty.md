@@ -20,3 +20,13 @@ The request then runs as ever, with all its conflicts, and only that step refuse
 **Cost.** The refusal of a large subtree in which others keep deleting takes 2 s. A multi that loses at its other steps for 20 s gets `BADARGUMENTS`, as any wide multi does, and so does one that is too large without its subtrees.
 
 **Tests.** In `RemoveRecursiveTest`: `thatRefusalIsTakenBackIfTheSubtreeShrinksBeforeItsZxid` and the four after it.
+
+## Two more ways, found by a model that attacked the fix
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A multi of 150 subtrees of three znodes got `NOTEMPTY` after 13 s, over a link of 20 ms. | A walk that lacked its next level ended the run, so each subtree cost two trips of its own. All their nodes together counted as many. | The later walks ask for their levels in the same trip (`Multi.lookAhead`). |
+| A subtree of three znodes was blamed for 2,000 checks of large znodes behind it. | The largest subtree was blamed, however small. | Only one that is large by its own nodes or weight is. |
+
+That last multi now gets `BADARGUMENTS`, though it passes with plain deletes: a multi with a recursive remove has one allowance for all its steps.
+The tests are `manySmallSubtreesAreReadTogether` and `aSmallSubtreeIsNotBlamedForTheWeightOfOtherSteps`.

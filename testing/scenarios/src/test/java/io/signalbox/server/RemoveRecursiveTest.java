@@ -300,6 +300,35 @@ class RemoveRecursiveTest {
   }
 
   @Test
+  void manySmallSubtreesAreReadTogether() {
+    List<Op> removes = new ArrayList<>();
+    for (int i = 0; i < 150; i++) {
+      client.make("/t" + i, "/t" + i + "/a", "/t" + i + "/a/b");
+      removes.add(removeRecursive("/t" + i, 9));
+    }
+    rig.server(0).handles().forEach(it -> it.setExtraDelay(Duration.ofMillis(20)));
+
+    client.must(multi(removes.toArray(Op[]::new)));
+
+    assertThat(other.call(exists("/t149", false)).error()).isEqualTo(NO_NODE);
+  }
+
+  @Test
+  void aSmallSubtreeIsNotBlamedForTheWeightOfOtherSteps() {
+    client.make("/t", "/t/a", "/t/a/b");
+    List<Op> steps = new ArrayList<>(List.of(removeRecursive("/t", 9)));
+    for (int i = 0; i < 2000; i++) {
+      client.must(create("/n" + i, PERSISTENT));
+      client.must(set("/n" + i, "x".repeat(15_000)));
+      steps.add(Client.check("/n" + i, -1));
+    }
+
+    var reply = client.call(multi(steps.toArray(Op[]::new)));
+
+    assertThat(reply.stepErrors()).contains(BAD_ARGUMENTS.code()).doesNotContain(NOT_EMPTY.code());
+  }
+
+  @Test
   void aQuotaGetsItsRoomBackAndCanItselfBeRemoved() {
     client.make("/q", "/q/t", "/q/t/a");
     client.must(QuotaTest.quotaOn("/q", "countHardLimit=3"));

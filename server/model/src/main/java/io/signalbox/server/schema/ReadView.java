@@ -199,8 +199,7 @@ public final class ReadView implements TreeSnapshot {
     }
     lacking = List.of();
     misses = isOverweight ? missesBefore : misses;
-    return new WeighedResult<>(
-        version(), isOverweight ? null : result, Math.max(touchedBytes, expectedBytes));
+    return new WeighedResult<>(version(), isOverweight ? null : result, weightBytes());
   }
 
   /** Tells ahead of reading that the running look will answer with so much, to stop it early. */
@@ -223,9 +222,14 @@ public final class ReadView implements TreeSnapshot {
     return NODE_WEIGHT_BYTES * nodes;
   }
 
+  /** What the running look weighs so far. */
+  public long weightBytes() {
+    return Math.max(touchedBytes, expectedBytes);
+  }
+
   /** Whether the running look is past its allowance, and so might as well stop. */
   public boolean isOverweight() {
-    return Math.max(touchedBytes, expectedBytes) > allowanceBytes;
+    return weightBytes() > allowanceBytes;
   }
 
   @Override

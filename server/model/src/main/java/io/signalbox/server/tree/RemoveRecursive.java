@@ -51,8 +51,11 @@ record RemoveRecursive(Request.RemoveRecursive request) implements Operation {
     }
     List<String> doomed = new ArrayList<>(List.of(request.path()));
     Walk walk = new Walk(txn, caller, misses, doomed);
+    long bytesBefore = txn.view().weightBytes();
     error = walk.findAll(Math.min(request.limit(), MAX_NODES));
-    subtrees.note(request.path(), new SubtreeAttempts.Seen(walk.digest, doomed.size()));
+    long weightBytes = txn.view().weightBytes() - bytesBefore;
+    subtrees.note(
+        request.path(), new SubtreeAttempts.Seen(walk.digest, doomed.size(), weightBytes));
     if (error != ErrorCode.OK) {
       return Reply.refusal(error);
     }

@@ -11,19 +11,25 @@ import java.util.Set;
 /**
  * What the attempts at one request have seen of the subtrees that it removes, and which of those it
  * has given up on. The store does not say why an attempt has failed, so a subtree is blamed only on
- * its own evidence: it has kept changing, or it is the largest of a request that is too large. The
- * request is then decided as ever, but that step gets NOTEMPTY, and its client deletes in pieces.
+ * its own evidence: it has kept changing, or it is large and so is its request. The request is then
+ * decided as ever, but that step gets NOTEMPTY, and its client deletes in pieces.
  */
 public final class SubtreeAttempts {
   private static final Duration MAX_TIME_OF_CHANGES = Duration.ofSeconds(2);
 
-  /** A store that cannot read so few nodes while a version lasts has trouble of its own. */
+  /** A request is not too large or too slow for the sake of a subtree within both of these. */
   private static final int FEW_NODES = 16;
+
+  private static final long LIGHT_BYTES = 1 << 20;
 
   /**
    * @param digest changes with each create, delete or new ACL that the walk would meet
    */
-  record Seen(long digest, int nodes) {}
+  record Seen(long digest, int nodes, long weightBytes) {
+    boolean isLarge() {
+      return nodes > FEW_NODES || weightBytes > LIGHT_BYTES;
+    }
+  }
 
   private final Map<String, Long> changingNanos = new HashMap<>();
   private final Set<String> givenUp = new HashSet<>();
@@ -34,7 +40,6 @@ public final class SubtreeAttempts {
   private Map<String, Seen> seenBefore = Map.of();
   private long lastConflictNanos;
   private int timesTooSlow;
-  private int timesTooLarge;
 
   public void beginRun() {
     seen = new LinkedHashMap<>();
@@ -45,7 +50,7 @@ public final class SubtreeAttempts {
   }
 
   boolean isGivenUp(String root) {
-    return timesTooLarge > 1 || givenUp.contains(root);
+    return givenUp.contains(root);
   }
 
   /** The last run has lost to another transaction. */
@@ -66,15 +71,14 @@ public final class SubtreeAttempts {
 
   /** The last run has outlasted its version. A pause can do that once. */
   public void noteTooSlow() {
-    if (seen.values().stream().mapToLong(Seen::nodes).sum() > FEW_NODES && ++timesTooSlow > 1) {
-      giveUpLargest();
+    if (seen.values().stream().anyMatch(Seen::isLarge) && ++timesTooSlow > 1) {
+      giveUp();
     }
   }
 
-  /** Gives up on the largest, and the next time on all. Tells whether there was any left. */
+  /** Tells whether there was a subtree left to give up on. */
   public boolean noteTooLarge() {
-    giveUpLargest();
-    return ++timesTooLarge <= 2;
+    return giveUp();
   }
 
   /** Whether some subtree has been given up on, or soon will be if things go on so. */
@@ -82,9 +86,14 @@ public final class SubtreeAttempts {
     return !changingNanos.isEmpty() || !givenUp.isEmpty();
   }
 
-  private void giveUpLargest() {
-    seen.entrySet().stream()
-        .max(Comparator.comparingInt(it -> it.getValue().nodes))
-        .ifPresent(it -> givenUp.add(it.getKey()));
+  /** On the largest, and the next time on all that are large. */
+  private boolean giveUp() {
+    return givenUp.addAll(
+        seen.entrySet().stream()
+            .filter(it -> it.getValue().isLarge())
+            .sorted(Comparator.comparingInt(it -> -it.getValue().nodes))
+            .limit(givenUp.isEmpty() ? 1 : seen.size())
+            .map(Map.Entry::getKey)
+            .toList());
   }
 }
