@@ -4,7 +4,6 @@ import io.signalbox.runtime.Release;
 import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.report.Latencies;
 import io.signalbox.server.report.ServerStatus;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param nowNanos by its own clock, so it can be compared only with its other reports
  * @param reads how many it has answered since it started, in the buckets of {@code Latencies}
  * @param delays the same for the waits of those that a limit held back. A server of 0.5 gives none.
- * @param hotReads empty, as is the next. A server of 0.3 fails on a report without them.
  * @param storeNode the address of the one in its process, or empty if there is none. A server of
  *     0.6 does not say.
  */
@@ -29,8 +27,6 @@ public record ServerReport(
     long[] reads,
     long[] writes,
     long @Nullable [] delays,
-    Map<String, Double> hotReads,
-    Map<String, Double> hotWrites,
     @Nullable String storeNode) {
 
   public enum State {
@@ -60,8 +56,6 @@ public record ServerReport(
         clientStats.reads().buckets(),
         clientStats.writes().buckets(),
         clientStats.delays().buckets(),
-        Map.of(),
-        Map.of(),
         storeNode);
   }
 
