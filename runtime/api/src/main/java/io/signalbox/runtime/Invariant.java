@@ -4,11 +4,20 @@ package io.signalbox.runtime;
 public final class Invariant {
   private Invariant() {}
 
+  /** No library throws it, so whoever contains a request's exceptions can tell it from theirs. */
+  public static final class Broken extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    public Broken(String claim) {
+      super("broken invariant: " + claim);
+    }
+  }
+
   /** Throws unless the condition holds. The claim says what should have been true. */
   @Contract("false, _ -> fail")
   public static void check(boolean condition, String claim) {
     if (!condition) {
-      throw new IllegalStateException("broken invariant: " + claim);
+      throw new Broken(claim);
     }
   }
 }

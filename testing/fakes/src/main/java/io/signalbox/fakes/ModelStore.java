@@ -360,6 +360,7 @@ public final class ModelStore {
   public final class Handle implements Store {
     private final Loop loop;
     private boolean cut;
+    private boolean outlastsVersions;
     private Predicate<Key> outOfReach = _ -> false;
     private Duration patience = Duration.ZERO;
     private Duration extraDelay = Duration.ZERO;
@@ -368,6 +369,11 @@ public final class ModelStore {
 
     private Handle(Loop loop) {
       this.loop = loop;
+    }
+
+    /** Every read ends as if it had taken longer than a version lasts, even a fresh one. */
+    public void setOutlastsVersions(boolean outlastsVersions) {
+      this.outlastsVersions = outlastsVersions;
     }
 
     /** An outage for this handle alone. */
@@ -483,6 +489,8 @@ public final class ModelStore {
         deliver(delays.failurePause(), done, ReadResult.Failed.UNAVAILABLE);
       } else if (queries.stream().map(ModelPages::firstKey).anyMatch(outOfReach)) {
         deliver(patience, done, ReadResult.Failed.UNAVAILABLE);
+      } else if (outlastsVersions) {
+        deliver(delays.failurePause(), done, ReadResult.Failed.TOO_OLD);
       } else {
         ask(ReadResult.Failed.UNAVAILABLE, done, () -> readAt(version.getAsLong(), queries));
       }

@@ -9,6 +9,8 @@ import static io.signalbox.server.Client.set;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
@@ -16,11 +18,15 @@ import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.OpCode;
+import io.signalbox.runtime.Invariant;
 import io.signalbox.server.schema.nodes.Nodes;
+import io.signalbox.server.txn.RequestFailures;
 import io.signalbox.wireclient.Op;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.apache.zookeeper.proto.GetAllChildrenNumberRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -78,6 +84,28 @@ class CrashedRequestTest {
     rig.runFor(ofSeconds(1));
     assertThat(bystander.call(Client.exists("/behind", false)).error())
         .isEqualTo(ErrorCode.NO_NODE);
+  }
+
+  @Test
+  void aLibrarysExceptionIsNotTakenForABrokenInvariant() {
+    assertThatCode(() -> RequestFailures.passOnIfInvariant(new IllegalStateException()))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> RequestFailures.passOnIfInvariant(new Invariant.Broken("it holds")))
+        .isInstanceOf(Invariant.Broken.class);
+  }
+
+  @Test
+  void aReadWhoseFirstTripsAreTooSlowWaitsForTheStore() {
+    client.make("/a", "/a/b");
+    rig.server(0).handles().forEach(it -> it.setOutlastsVersions(true));
+    int xid =
+        client.send(new Op(OpCode.GET_ALL_CHILDREN_NUMBER, new GetAllChildrenNumberRequest("/a")));
+    rig.runFor(ofSeconds(1));
+    assertThat(client.hasReply(xid)).isFalse();
+
+    rig.server(0).handles().forEach(it -> it.setOutlastsVersions(false));
+
+    assertThat(client.reply(xid).error()).isEqualTo(ErrorCode.OK);
   }
 
   private void damage() {

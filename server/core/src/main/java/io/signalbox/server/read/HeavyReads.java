@@ -180,7 +180,9 @@ public final class HeavyReads {
 
     /** Goes to the back of the line, so that a read which keeps failing does not keep its turn. */
     private void onFailure(ReadView view) {
-      if (view.isTooOld() && ++outlastedVersions == MAX_OUTLASTED_VERSIONS) {
+      // A first trip that is too slow is the store's fault, and leaves no version for a refusal.
+      boolean hasVersion = view.version() > 0;
+      if (view.isTooOld() && hasVersion && ++outlastedVersions == MAX_OUTLASTED_VERSIONS) {
         var refusal = new WeighedResult<List<Reply>>(view.version(), null, TOO_SLOW);
         unanswered.forEach(member -> member.done.accept(refusal));
       } else if (!unanswered.isEmpty()) {

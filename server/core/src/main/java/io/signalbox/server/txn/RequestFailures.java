@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Reply;
+import io.signalbox.runtime.Invariant;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +42,7 @@ public final class RequestFailures {
 
   /** A broken invariant may concern anything, and so stops the process. */
   public static void passOnIfInvariant(RuntimeException thrown) {
-    if (thrown instanceof IllegalStateException) {
+    if (thrown instanceof Invariant.Broken) {
       throw thrown;
     }
   }
