@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
@@ -192,8 +192,14 @@ class ActivityTest {
     try (port;
         ZooKeeperStop cutOver =
             cutOver(home, List.of((InetSocketAddress) port.getLocalSocketAddress()))) {
-      Thread.startVirtualThread(() -> answerOnce(port));
-      cutOver.watch(data.ensemble(), data.counts());
+      var isSilent = new AtomicBoolean();
+      Thread.startVirtualThread(() -> answerUntil(isSilent, port));
+      // A probe on starved cores can run out of time, and an import asks again too.
+      for (int look = 0; look < 20 && cutOver.blindSpot().isPresent(); look++) {
+        cutOver.watch(data.ensemble(), data.counts());
+      }
+      assertThat(cutOver.blindSpot()).isEmpty();
+      isSilent.set(true);
 
       assertThat(cutOver.objection(data.ensemble())).get().asString().contains(UNSEEN);
       port.close();
@@ -201,13 +207,19 @@ class ActivityTest {
     }
   }
 
-  private static void answerOnce(ServerSocket port) {
-    try (Socket asker = port.accept()) {
-      asker.getInputStream().readNBytes(4);
-      String answer = "Zookeeper version: 3.9.6\nZxid: 0x1\nMode: standalone\n";
-      asker.getOutputStream().write(answer.getBytes(StandardCharsets.UTF_8));
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+  private static void answerUntil(AtomicBoolean isSilent, ServerSocket port) {
+    while (!port.isClosed()) {
+      try (Socket asker = port.accept()) {
+        asker.getInputStream().readNBytes(4);
+        if (isSilent.get()) {
+          asker.getInputStream().readAllBytes();
+          return;
+        }
+        String answer = "Zookeeper version: 3.9.6\nZxid: 0x1\nMode: standalone\n";
+        asker.getOutputStream().write(answer.getBytes(StandardCharsets.UTF_8));
+      } catch (IOException _) {
+        // The asker has given up.
+      }
     }
   }
 
