@@ -10,6 +10,7 @@
 We first gave each server 60. The controller then waited 96 and 121 s between them, which came close to the five minutes of `helm upgrade --wait`.
 
 **Not chosen,** all on paper. A Service for each server needs no wait, but adds an object for each. The Service as a fourth address gives a client a second way to the dead pod, at a quarter of its timeout. A headless Service is still one address to the Java client.
+The fourth address was added after all, since [Go clients were cut off without it](bug-the-charts-names-cut-off-go-clients.md).
 
 **Cost.** An update takes one or two minutes more. A client that keeps the old address is as exposed as before.
 

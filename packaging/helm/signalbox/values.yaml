@@ -43,7 +43,7 @@ server:
   resources:
     requests: {cpu: 2, memory: 4Gi}
     limits: {memory: 4Gi}
-  # One address for clients outside Kubernetes. The guide says why the others use the pods' names.
+  # One address that never changes. The guide says why clients get the pods' names too.
   service:
     type: ClusterIP
     annotations: {}

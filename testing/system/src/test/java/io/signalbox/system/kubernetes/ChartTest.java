@@ -92,6 +92,15 @@ class ChartTest {
                 .collect(Collectors.joining(",")));
   }
 
+  /** The Go client looks its names up once, and an update changes every pod's address. */
+  @Test
+  void itsNotesAlsoGiveAnAddressThatNeverChanges() throws IOException {
+    String notes = helm("install", "signalbox", "--dry-run=client", "--namespace=zk").orThrow();
+
+    assertThat(notes.substring(notes.indexOf("NOTES:")))
+        .contains(":2181,signalbox-client.zk.svc.cluster.local:2181");
+  }
+
   @Test
   void anAlertKnowsThatItsPodsShouldRun() throws IOException {
     assertThat(render(EVERYTHING)).contains("absent(up{cluster=\"default/signalbox\"})");
