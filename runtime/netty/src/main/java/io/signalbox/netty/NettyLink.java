@@ -18,7 +18,6 @@ import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Dialect;
 import io.signalbox.runtime.Loop;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -167,7 +166,7 @@ final class NettyLink extends LinkOutput {
         .addListener(
             connected -> {
               if (!connected.isSuccess()) {
-                if (!closed && !(connected.cause() instanceof ConnectException)) {
+                if (!closed && !Transport.isRefusal(fresh, connected.cause())) {
                   loop.runGuarded(receiver()::onUnreachable);
                 }
                 abort(connected.cause());

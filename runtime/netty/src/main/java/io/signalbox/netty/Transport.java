@@ -1,5 +1,6 @@
 package io.signalbox.netty;
 
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -14,6 +15,9 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.Errors;
+import io.netty.channel.unix.UnixChannel;
+import java.net.ConnectException;
 
 /** The ways in which Netty can wait for sockets. */
 enum Transport {
@@ -23,6 +27,18 @@ enum Transport {
 
   static Transport best() {
     return Epoll.isAvailable() ? EPOLL : KQueue.isAvailable() ? KQUEUE : NIO;
+  }
+
+  /**
+   * Whether it is the peer's machine that has failed a connect. A native transport throws the same
+   * class for a route that discards or prohibits, and has the errno only in its message.
+   */
+  static boolean isRefusal(SocketChannel channel, Throwable cause) {
+    if (!(cause instanceof ConnectException) || cause instanceof ConnectTimeoutException) {
+      return false;
+    }
+    return !(channel instanceof UnixChannel)
+        || cause.toString().contains("error(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")");
   }
 
   IoHandlerFactory newHandlerFactory() {
