@@ -5,6 +5,7 @@ kind: Role
 metadata:
   {{- include "signalbox.metadata" (list . "store") | nindent 2 }}
 rules:
+  - {apiGroups: [""], resources: [namespaces], resourceNames: [{{ quote .Release.Namespace }}], verbs: [get]}
   - {apiGroups: [apps], resources: [statefulsets], resourceNames: [{{ $name }}-store], verbs: [get]}
   - {apiGroups: [""], resources: [configmaps], resourceNames: [{{ $name }}-store-turn], verbs: [get, patch]}
   - apiGroups: [""]

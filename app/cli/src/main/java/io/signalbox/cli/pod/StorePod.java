@@ -33,7 +33,9 @@ final class StorePod {
     REPLACED,
     /** The StatefulSet has shrunk. */
     SURPLUS,
-    /** The whole store is to stop: it is scaled to zero, or uninstalled. */
+    /**
+     * The whole store is to stop: it is scaled to zero or uninstalled, or its namespace is deleted.
+     */
     SHUT_DOWN
   }
 
@@ -81,7 +83,9 @@ final class StorePod {
             && (listed(own, "ownerReferences").isEmpty()
                 || listed(wanted, "finalizers").contains(new JsonPrimitive("orphan")));
     int replicas = Integer.parseInt(wanted.text("spec", "replicas").orElse("1"));
-    if (isSetGone ? !isOrphaned : replicas == 0) {
+    // A namespace's pods are deleted first, and its other objects only once they are gone.
+    boolean isNamespaceGoing = isBeingDeleted(get("/api/v1/namespaces/" + namespace));
+    if (isNamespaceGoing || (isSetGone ? !isOrphaned : replicas == 0)) {
       return Fate.SHUT_DOWN;
     } else if (!isBeingDeleted(own)) {
       return Fate.CONTAINER_ONLY;

@@ -27,6 +27,7 @@ class DepartureTest {
   private int refusal;
   private int setStatus = 200;
   private String set = "{'spec': {'replicas': 3}}";
+  private KubernetesApi.Answer namespace = answer(200, "{'metadata': {}}");
   private String owners = "[{'kind': 'StatefulSet'}]";
 
   @Test
@@ -61,6 +62,20 @@ class DepartureTest {
   @Test
   void aPodGoesAtOnceWithItsSet() {
     deleteSet();
+    assertThat(goesWithin(1)).isTrue();
+  }
+
+  @Test
+  void aPodGoesAtOnceWithItsNamespace() {
+    namespace = answer(200, "{'metadata': {%s}}".formatted(DELETED));
+    assertThat(goesWithin(1)).isTrue();
+  }
+
+  @Test
+  void aRoleThatHidesTheNamespaceChangesNothingElse() {
+    namespace = answer(403, "{}");
+    assertThat(goesWithin(100)).isFalse();
+    running.addFirst(0);
     assertThat(goesWithin(1)).isTrue();
   }
 
@@ -166,6 +181,8 @@ class DepartureTest {
   private KubernetesApi.Answer answerTo(String path) {
     if (refusal != 0) {
       return answer(refusal, "{}");
+    } else if (path.equals("/api/v1/namespaces/zk")) {
+      return namespace;
     } else if (path.contains("/statefulsets/")) {
       return answer(setStatus, set);
     } else if (path.contains("/pods/")) {
