@@ -82,6 +82,7 @@ public final class StoreNode {
   private Optional<NodeComponents> parts = Optional.empty();
   private Report.Order order = Report.Order.NONE;
   private Report.Data data = Report.Data.NONE;
+  private boolean isAboutToStop;
   private boolean stopping;
 
   /**
@@ -171,6 +172,15 @@ public final class StoreNode {
   /** Runs the task, on a loop, once the node has been drained and is no member any more. */
   public void whenRemoved(Runnable task) {
     loop.execute(() -> removalListeners.add(task));
+  }
+
+  /** From now on nobody counts on it to let another node stop. It serves and votes as before. */
+  public void expectStop() {
+    loop.execute(
+        () -> {
+          isAboutToStop = true;
+          announce();
+        });
   }
 
   /**
@@ -308,7 +318,7 @@ public final class StoreNode {
 
   /** A peer's status counts only on a node that says that it is durable. */
   private Report report() {
-    return report(order, diskTrouble().isPresent() ? data.withNothingDurable() : data);
+    return report(order, reasonNotToCount().isPresent() ? data.withNothingDurable() : data);
   }
 
   /**
@@ -322,13 +332,16 @@ public final class StoreNode {
   }
 
   /** Only operators are told, since peers would shun a node that still logs, votes and serves. */
-  private Report withDiskTrouble(Report report) {
+  private Report withReasonNotToCount(Report report) {
     return !report.obstacle().isEmpty() || order.hangs() || data.hangs()
         ? report
-        : report.withObstacle(diskTrouble().orElse(""));
+        : report.withObstacle(reasonNotToCount().orElse(""));
   }
 
-  private Optional<String> diskTrouble() {
+  private Optional<String> reasonNotToCount() {
+    if (isAboutToStop) {
+      return Optional.of(Report.STOPPING);
+    }
     return watchdog
         .hungChore()
         .or(
@@ -568,7 +581,7 @@ public final class StoreNode {
             gossip.capacityOf(identity.node()).ifPresent(done);
             done.accept(
                 new Message.Status(
-                    withDiskTrouble(gossip.forOperator(reportToShow())), identity.layout()));
+                    withReasonNotToCount(gossip.forOperator(reportToShow())), identity.layout()));
           });
     }
 

@@ -44,6 +44,26 @@ class MayStopTest {
   }
 
   @Test
+  void nobodyCountsOnANodeThatIsAboutToStopThoughItServes() {
+    Story story = story(Shape.of(3));
+    story.letPass(3000);
+    int leader = story.leader();
+    int other = (leader + 1) % 3;
+    story.cluster.node(leader).expectStop();
+    story.letPass(20);
+
+    assertThat(ownObjection(story, other)).isPresent();
+    assertThat(story.status().objectionToStopping(SimulatedCluster.address(other)).orElseThrow())
+        .contains("cannot count on node %d (stopping)".formatted(leader + 1));
+
+    story.cluster.losePower(other);
+    story.letPass(7000);
+    story.write(20);
+    assertThat(story.status().health()).isEqualTo(StoreStatus.Health.FRAGILE);
+    story.assertNothingLost();
+  }
+
+  @Test
   void threeOfFourMayNotStopUntilTheFourthIsRemoved() {
     Story story = story(Shape.of(4));
     story.stop(3);

@@ -102,6 +102,7 @@ public final class HealthMonitor {
   }
 
   private void drain() {
+    roles.forEach(Role::expectStop);
     roles.reversed().forEach(Role::prepareToStop);
     lastly.run();
   }

@@ -23,6 +23,9 @@ public interface Role {
 
   CompletableFuture<List<MetricSnapshot>> metrics();
 
+  /** Is told before any role of the process prepares to stop, which may take long. */
+  default void expectStop() {}
+
   /** Passes its work on to other nodes, and returns within a bounded time. */
   void prepareToStop();
 

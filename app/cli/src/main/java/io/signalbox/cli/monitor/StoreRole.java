@@ -36,6 +36,11 @@ public record StoreRole(StoreNode node, StoreTuning tuning) implements Role {
   }
 
   @Override
+  public void expectStop() {
+    node.expectStop();
+  }
+
+  @Override
   public void prepareToStop() {
     StoreStatus status = Role.ask(node::status).join();
     if (self(status).isEmpty() || status.view().orElseThrow().layout().members().size() == 1) {
