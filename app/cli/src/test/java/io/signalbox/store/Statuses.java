@@ -32,21 +32,28 @@ public final class Statuses {
 
   /** These nodes run, hear each other and have reached the round. The others are down. */
   public static StoreStatus of(List<Integer> running, long round) {
-    List<Report> reports = running.stream().map(it -> report(it, running, round)).toList();
+    List<Report> reports = running.stream().map(it -> report(LAYOUT, it, running, round)).toList();
     Optional<Layout> layout = Optional.of(LAYOUT).filter(_ -> !running.isEmpty());
     return new StoreStatus(1, layout, List.of(), reports, List.of(), Set.of());
   }
 
-  private static Report report(int node, List<Integer> running, long round) {
-    boolean leads = running.size() > 1 && node == running.getFirst();
-    List<Long> loaded = Collections.nCopies(LAYOUT.partitions(), 1L);
+  /** A store that has only the first of them. */
+  public static StoreStatus ofLoneNode() {
+    Layout layout = Planner.first(LAYOUT.members().subList(0, 1), 1, PARTITIONS);
+    List<Report> reports = List.of(report(layout, 0, List.of(0), 1));
+    return new StoreStatus(1, Optional.of(layout), List.of(), reports, List.of(), Set.of());
+  }
+
+  private static Report report(Layout layout, int node, List<Integer> running, long round) {
+    boolean leads = running.size() > layout.members().size() / 2 && node == running.getFirst();
+    List<Long> loaded = Collections.nCopies(layout.partitions(), 1L);
     return new Report(
         1,
-        LAYOUT.member(node).orElseThrow(),
+        layout.member(node).orElseThrow(),
         Release.CURRENT,
         0,
         0,
-        LAYOUT.epoch(),
+        layout.epoch(),
         "",
         running,
         0,

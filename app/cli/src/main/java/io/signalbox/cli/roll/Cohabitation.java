@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 
 /**
  * Which servers and store nodes stop together. A server names the store node in its process. One
- * that runs and does not say, as none of 0.6 does, may have any.
+ * that runs and does not say, as none of 0.6 does, may have any. That doubt counts only where
+ * waiting can end it: a store of one copy never has a node to spare.
  */
 record Cohabitation(StoreStatus store, Look servers) {
   /** Why the store cannot do without what would stop with this server. */
@@ -45,13 +46,22 @@ record Cohabitation(StoreStatus store, Look servers) {
         .map("a server that may share its process may not, since "::concat);
   }
 
+  /** The names of those that say that they share its process. */
+  List<String> serversOf(Address storeNode) {
+    return servers.servers().stream()
+        .filter(it -> it.storeNode() != null)
+        .map(Server::name)
+        .filter(it -> possibleStoreNodesOf(new Node(false, it)).contains(storeNode))
+        .toList();
+  }
+
   List<Address> possibleStoreNodesOf(Node server) {
     if (servers.processOf(server.address()).isEmpty()) {
       return List.of();
     }
     return storeNodeOf(server)
         .map(it -> it.isEmpty() ? List.<Address>of() : List.of(asListed(Address.parse(it))))
-        .orElseGet(() -> members().toList());
+        .orElseGet(() -> Lookout.hasOneCopy(store) ? List.of() : members().toList());
   }
 
   private Optional<String> storeNodeOf(Node server) {

@@ -109,8 +109,9 @@ public final class Roll {
   private RollNotes step(Node node, RollNotes earlier) {
     long number = earlier.restarted().stream().filter(options::includes).count() + 1;
     System.out.printf("[%d/%d] Restarting %s.%n", number, number - 1 + earlier.left().size(), node);
-    if (!node.isStore()) {
-      awaitServersBut(List.of(node.address()));
+    List<String> stopping = node.isStore() ? serversOf(node) : List.of(node.address());
+    if (!stopping.isEmpty()) {
+      awaitServersBut(stopping);
     }
     if (!(options.allowsOutage && isNeverSpare(node))) {
       await("to be free to stop", node, () -> lookout.objectionToStopping(node));
@@ -133,6 +134,15 @@ public final class Roll {
       LockSupport.parkNanos(TIME_FOR_BALANCERS.toNanos());
     }
     return notes;
+  }
+
+  private List<String> serversOf(Node storeNode) {
+    return lookout
+        .store()
+        .filter(it -> it.health() != StoreStatus.Health.UNAVAILABLE)
+        .flatMap(store -> lookout.servers().map(it -> new Cohabitation(store, it)))
+        .map(it -> it.serversOf(Address.parse(storeNode.address())))
+        .orElse(List.of());
   }
 
   /** Once nothing else is left, those are that did not answer when the plan was made. */

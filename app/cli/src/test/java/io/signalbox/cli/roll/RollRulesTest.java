@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a roll makes of the servers' reports. No server's name is like a store node's. */
 class RollRulesTest {
@@ -34,6 +35,28 @@ class RollRulesTest {
   @Test
   void aServerThatNamesNoStoreNodeMayHaveAny() {
     assertThat(objectionBesideADeadStoreNode(null).orElseThrow()).contains("does not say");
+  }
+
+  @Test
+  void besideTheOnlyStoreNodeJustTheServerThatNamesItIsHeld() {
+    Server silent = server(0, null);
+    Server combined = server(1, Statuses.address(0).toString());
+    var nodes = new Cohabitation(Statuses.ofLoneNode(), look(silent, combined));
+
+    assertThat(nodes.objectionOfStoreTo(new Node(false, silent.name()))).isEmpty();
+    assertThat(nodes.possibleStoreNodesOf(new Node(false, silent.name()))).isEmpty();
+    assertThat(nodes.objectionOfStoreTo(new Node(false, combined.name()))).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing tells it from a plain one",
+      withExceptions = AssertionError.class)
+  void aCombinedNodeThatDoesNotSaySoIsHeldIfItHasTheOnlyCopy() {
+    Server combined = server(0, null);
+    var nodes = new Cohabitation(Statuses.ofLoneNode(), look(combined, server(1, "")));
+
+    assertThat(nodes.objectionOfStoreTo(new Node(false, combined.name()))).isPresent();
   }
 
   @Test

@@ -169,6 +169,22 @@ class RollTest {
   }
 
   @Test
+  void nobodyCountsOnACombinedNodeWhileItsServerDrains() throws Exception {
+    String balancer = "--set=server.proxy-protocol-from=10.0.0.1";
+    try (LocalCluster cluster = LocalCluster.up(directory, 3, 0, "--combined", balancer)) {
+      Probes probes = new Probes(cluster);
+      Eventually.holds(
+          () -> assertThat(probes.get("store-2", "/may-stop").statusCode()).isEqualTo(200));
+
+      ProcessHandle.of(Long.parseLong(cluster.pid("store-1"))).orElseThrow().destroy();
+      Eventually.holds(
+          () -> assertThat(probes.get("store-2", "/may-stop").body()).contains("may not stop"));
+
+      assertThat(cluster.log("store-1")).doesNotContain("Drained", "Stopping");
+    }
+  }
+
+  @Test
   void noServerIsRestartedBesideAMissingOneOrSkipped() throws Exception {
     String balancer = "server.proxy-protocol-from=10.0.0.1";
     try (LocalCluster cluster = LocalCluster.up(directory, 1, 3, balancer)) {
@@ -183,6 +199,17 @@ class RollTest {
       cluster.start("server-3");
       assertThat(cluster.local("roll", "--only=server").orThrow()).contains("Restarted 3 nodes");
       assertThat(cluster.log("server-1")).contains("move to other servers within 12000 ms");
+    }
+  }
+
+  @Test
+  void noCombinedNodeIsRestartedBesideAMissingServer() throws Exception {
+    try (LocalCluster cluster = LocalCluster.up(directory, 3, 1, "--combined")) {
+      cluster.kill("server-1");
+
+      assertThat(roll("exit 7", "--wait-seconds=3").output())
+          .contains("no answer from the server")
+          .doesNotContain("exited with 7");
     }
   }
 
