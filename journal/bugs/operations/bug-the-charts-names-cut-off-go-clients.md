@@ -8,7 +8,7 @@
 
 **Fix.** The string also has the Service, whose address never changes. Ten of ten Go clients then kept their sessions through an update. With a machine lost, so did all 42 Java clients of its server, at a timeout of 30 s.
 
-**Cost,** by reading. The Service is a second way to a dead pod, on which a Java client may spend a quarter of its timeout. With up to 2 s of its sleeps, that can be too much for a timeout under 24 s.
+**Cost,** by reading. The Service is a second way to a dead pod, on which a Java client may spend a quarter of its timeout. With up to 2 s of its sleeps, that can be too much for a timeout under 24 s. In one run at 10 s, none of 23 expired.
 
 **Not chosen.** A Service for each server has neither that cost nor the gap below, and is the better design. No stand-in for the kubelet resolves or routes such Services, so it would have gone out untested.
 
