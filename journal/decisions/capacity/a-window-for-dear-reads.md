@@ -17,7 +17,7 @@ All runs here are single ones. FoundationDB 7.3.79 (-O2) had three processes wit
 | FoundationDB's priorities of reads | Not tried. By its source they share out a lock, and do not order a busy process's own queue. |
 | **A `ReadWindow` in the scheduler, which `PacedStore` applies** | No loss in either. See below. |
 
-A fresh read waits before it gets its version, and a wide one goes in portions. The window is resized in each round trip, towards a wait of 25 ms in the store for clients and 60 ms for handshakes and cleanups. So urgent work wins across loops and servers, with no message between them. Lanes have pieces in proportion to the window, and the rooms for batches begin at 1/32.
+A fresh read waits before it gets its version, and a wide one goes in portions. The window is resized in each round trip, towards a wait of 20 ms in the store for clients and 45 ms for handshakes and cleanups, beyond [a base that probes find](../../bugs/store/bug-slow-storage-was-taken-for-a-queue.md). So urgent work wins across loops and servers, with no message between them. Lanes have pieces in proportion to the window, and the rooms for batches begin at 1/32.
 
 ## Asking for less
 
@@ -34,7 +34,7 @@ The rates were measured with tolerated waits of 40 and 120 ms.
 
 ## Wrong guesses
 
-- **The base time could rise whenever the least window was too slow.** A cleanup's standing queue would then pass for distance, and clients' windows would outgrow the urgent ones. It is now bounded by the time of a fresh version.
+- **The base time could rise whenever the least window was too slow.** A cleanup's standing queue would then pass for distance, and clients' windows would outgrow the urgent ones. Bounding it by the time of a fresh version was wrong too, since reads may go further.
 - **A slow query could be given up as stuck.** In a herd every loop would send a new window four times a second. Now it must have been overtaken. That alone did not cure the slow pings.
 - **Cleanups could tolerate 120 ms.** In three racks of seven, idle holders had to move, 4, 13 and 52 times. In the one that was traced, one server's pings took 5 to 9 s. The likely cause is its tail, which gets 80 kB in a trip and fell behind the events. At 60 ms none moved, in one run, and the slowest ping took 3 s.
 

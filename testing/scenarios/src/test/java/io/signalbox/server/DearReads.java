@@ -8,8 +8,10 @@ import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * FoundationDB's storage server: it answers so many queries a second, in one line of any length.
@@ -17,12 +19,16 @@ import java.util.function.Consumer;
 final class DearReads {
   private final Simulation simulation;
   private final long nanosAQuery;
-  private final Duration trip;
   private long busyUntilNanos;
 
   /** If not, the servers hold nothing back. */
   boolean isKnown = true;
 
+  /** What a query takes beyond a fresh version's trip, while it keeps nobody else waiting. */
+  Function<Query, Duration> delay = _ -> Duration.ZERO;
+
+  Duration trip;
+  LongSummaryStatistics waitsMillis = new LongSummaryStatistics();
   Duration longestWait = Duration.ZERO;
 
   DearReads(Simulation simulation, int queriesASecond, Duration trip) {
@@ -45,7 +51,9 @@ final class DearReads {
 
       @Override
       public void read(long version, List<Query> asked, Consumer<ReadResult> done) {
-        loop.schedule(enter(asked.size()).plus(trip), () -> super.read(version, asked, done));
+        Duration slowest = asked.stream().map(delay).max(Duration::compareTo).orElse(Duration.ZERO);
+        loop.schedule(
+            enter(asked.size()).plus(trip).plus(slowest), () -> super.read(version, asked, done));
       }
     };
   }
@@ -54,6 +62,7 @@ final class DearReads {
     busyUntilNanos = Math.max(busyUntilNanos, simulation.nowNanos()) + count * nanosAQuery;
     Duration wait = Duration.ofNanos(busyUntilNanos - simulation.nowNanos());
     longestWait = wait.compareTo(longestWait) > 0 ? wait : longestWait;
+    waitsMillis.accept(wait.toMillis());
     return wait;
   }
 }

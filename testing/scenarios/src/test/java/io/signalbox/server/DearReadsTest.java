@@ -19,11 +19,16 @@ import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.proto.GetAllChildrenNumberRequest;
 import org.apache.zookeeper.proto.GetAllChildrenNumberResponse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Over a store that answers few queries a second and turns none away, as FoundationDB does. */
@@ -75,6 +80,66 @@ class DearReadsTest {
   @Test
   void aLargeAndDistantStoreIsNotHeldBack() {
     assertThat(readsOverADistantStore(true)).isGreaterThan(readsOverADistantStore(false) * 9 / 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 1", "80, 1", "250, 1", "80, 2", "80, 20"})
+  void aWideMultiPassesWhenAllReadsOrSomeBecomeSlow(int millis, int oneIn) {
+    start(1_000_000, Duration.ZERO);
+    holder.makeDirectory("/d", 2000);
+    var random = new Random(0);
+    line.delay = _ -> ofMillis(random.nextInt(oneIn) == 0 ? millis : 0);
+    Duration began = rig.now();
+
+    holder.must(multi(times(2000, i -> set("/d/%05d".formatted(i), "x"))));
+
+    assertThat(rig.now().minus(began)).isLessThan(ofSeconds(10));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 80", "80, 0", "130, 0"})
+  void aDeadOwnersLocksGoInTimeWhenTheStoreBecomesSlow(int tripMillis, int storageMillis) {
+    start(1_000_000, Duration.ZERO);
+    rack(200).forEach(Client::cut);
+    line.trip = ofMillis(tripMillis);
+    line.delay = _ -> ofMillis(storageMillis);
+
+    rig.runFor(ofSeconds(10 + 5));
+
+    assertThat(rig.keys(key -> key.startsWith("n/r/"))).isEmpty();
+    assertNobodyElseHasExpired(200);
+  }
+
+  @Test
+  void storageThatBecomesSlowUnderLoadIsNotHeldBack() {
+    assertThat(readsOnceStorageIsSlow(true)).isGreaterThan(readsOnceStorageIsSlow(false) * 9 / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 80})
+  void theQueueOfManyServersNeverPassesForDistance(int millis) {
+    line = new DearReads(rig.simulation, 8000, Duration.ZERO);
+    rig.withServersOn(line, 8);
+    rig.connect(0).makeDirectory("/d", 400);
+    line.delay = _ -> ofMillis(millis);
+    List<Hammer> hammers = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      int first = i;
+      Op sets = multi(times(8, step -> set("/d/%05d".formatted((first + 50 * step) % 400), "x")));
+      hammers.add(new Hammer(rig, i / 50, _ -> sets));
+      if (i % 50 == 49) {
+        // Each server begins behind the queue of those before it.
+        Hammer.run(rig, hammers, ofSeconds(2));
+      }
+    }
+    Hammer.run(rig, hammers, ofSeconds(10));
+    line.longestWait = Duration.ZERO;
+    line.waitsMillis = new LongSummaryStatistics();
+
+    Hammer.run(rig, hammers, ofSeconds(10));
+
+    assertThat(line.waitsMillis.getAverage()).isLessThan(200);
+    assertThat(line.longestWait).isLessThan(SHORT_WAIT);
   }
 
   @Test
@@ -140,6 +205,23 @@ class DearReadsTest {
     Hammer.run(own, hammers, ofSeconds(3));
     int before = errorsOf(hammers).size();
     Hammer.run(own, hammers, ofSeconds(3));
+    return errorsOf(hammers).size() - before;
+  }
+
+  private static int readsOnceStorageIsSlow(boolean isKnown) {
+    Rig own = new Rig(0);
+    var slow = new DearReads(own.simulation, 1_000_000, ofMillis(5));
+    slow.isKnown = isKnown;
+    own.withServersOn(slow, 1);
+    List<Hammer> hammers =
+        IntStream.range(0, 500)
+            .mapToObj(i -> new Hammer(own, 0, _ -> exists("/" + i, false)))
+            .toList();
+    Hammer.run(own, hammers, ofSeconds(1));
+    slow.delay = _ -> ofMillis(90);
+    Hammer.run(own, hammers, ofSeconds(3));
+    int before = errorsOf(hammers).size();
+    Hammer.run(own, hammers, ofSeconds(8));
     return errorsOf(hammers).size() - before;
   }
 

@@ -1,21 +1,26 @@
 package io.signalbox.server.flow;
 
 import java.time.Duration;
+import java.time.InstantSource;
 
 /**
  * How many queries one loop may have under way in a store with {@linkplain
  * io.signalbox.contract.Store#hasDearReads dear reads}. Once in each round trip it is resized
  * towards the size at which they wait there for as long as is tolerated. So it follows what the
- * store can do, however large or distant that is.
+ * store can do, however large or distant that is. The wait is what a trip takes beyond the {@link
+ * BaseTrip}.
  *
  * <p>Urgent work tolerates a longer wait. While there is much of it, the ordinary windows of all
  * servers therefore shrink to their least size, which is the share that they keep.
  */
 public final class ReadWindow {
-  static final Duration ORDINARY_WAIT = Duration.ofMillis(25);
+  static final Duration ORDINARY_WAIT = Duration.ofMillis(20);
 
   /** A tail gets 80 kB in a trip, and must keep up with the events of a cleanup. */
-  static final Duration URGENT_WAIT = Duration.ofMillis(60);
+  static final Duration URGENT_WAIT = Duration.ofMillis(45);
+
+  /** It holds so many portions, so that it never drains. During a probe it holds one. */
+  private static final int PORTIONS = 4;
 
   private static final int LEAST_QUERIES = 8;
   private static final int FIRST_QUERIES = 32;
@@ -24,10 +29,9 @@ public final class ReadWindow {
   /** Added in each round, so that windows which see the same wait come to the same size. */
   private static final int INCREASE_QUERIES = 2;
 
-  /** A slower trip is taken for a queue. Work that makes ten in a row still has its version. */
-  private static final long MAX_BASE_NANOS = Duration.ofMillis(300).toNanos();
-
-  /** After so long without an answer, its size says nothing about the store. */
+  /**
+   * After so long without an answer, or with room to spare, its size says nothing about the store.
+   */
   private static final long IDLE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** What is slow to change moves by this part of the difference in each round. */
@@ -37,37 +41,50 @@ public final class ReadWindow {
   private static final int STUCK_FACTOR = 6;
 
   private final long leastToleratedNanos;
+  private final BaseTrip base;
+  private final BaseTrip.Mean round = new BaseTrip.Mean();
   private int size = FIRST_QUERIES;
 
-  /** What a trip takes when nothing waits in the store. */
-  private long baseNanos = MAX_BASE_NANOS;
-
-  /** About the least that a fresh version takes. It goes as far, but waits behind no query. */
-  private long versionNanos = MAX_BASE_NANOS;
+  /** How many were under way at the last resizing. A probe that went by the size might cut none. */
+  private int used;
 
   private long resizedNanos;
-  private long roundNanos;
-  private int roundAnswers;
+  private long heldBackNanos;
   private boolean wasHeldBack;
   private boolean hasWaiting;
 
-  ReadWindow(Duration tolerated, long nowNanos) {
+  ReadWindow(Duration tolerated, InstantSource wallClock, long nowNanos) {
+    this.base = new BaseTrip(wallClock);
     this.leastToleratedNanos = tolerated.toNanos();
     this.resizedNanos = nowNanos;
+    this.heldBackNanos = nowNanos;
   }
 
   public int size() {
     return size;
   }
 
+  /** How many queries may travel together. */
+  public int portion(long nowNanos) {
+    return (base.isProbing(nowNanos) ? Math.clamp(used, LEAST_QUERIES, size) : size) / PORTIONS;
+  }
+
+  /** How many may be under way now. */
+  public int room(long nowNanos) {
+    return base.isProbing(nowNanos) ? portion(nowNanos) : size;
+  }
+
   /** A stuck query must take no room, or it would hold up those that the store can answer. */
   public long stuckNanos() {
-    return STUCK_FACTOR * (baseNanos + toleratedNanos());
+    return STUCK_FACTOR * (base.nanos() + toleratedNanos());
   }
 
   public void setWaiting(boolean hasWaiting) {
     this.hasWaiting = hasWaiting;
     wasHeldBack |= hasWaiting;
+    if (hasWaiting) {
+      base.noteBusy();
+    }
   }
 
   /** A query is about to be sent, and no other is under way. */
@@ -78,22 +95,21 @@ public final class ReadWindow {
   }
 
   public void noteVersion(long tookNanos) {
-    long risenNanos = versionNanos + (tookNanos - versionNanos) / SMOOTHING;
-    versionNanos = Math.min(Math.min(tookNanos, risenNanos), MAX_BASE_NANOS);
-    baseNanos = Math.min(baseNanos, versionNanos);
+    base.noteVersion(tookNanos);
   }
 
   /** Only a trip that began since the last resizing shows its effect. */
-  public void noteAnswer(long sentNanos, long nowNanos) {
-    long tookNanos = nowNanos - sentNanos;
-    baseNanos = Math.min(baseNanos, tookNanos);
-    roundNanos += tookNanos;
-    roundAnswers++;
+  public void noteAnswer(long sentNanos, long nowNanos, int queriesUnderWay) {
+    base.noteAnswer(sentNanos, nowNanos);
+    if (base.wasProbing(sentNanos)) {
+      return;
+    }
+    round.add(nowNanos - sentNanos);
     if (sentNanos - resizedNanos >= 0) {
-      resize(roundNanos / roundAnswers);
+      heldBackNanos = wasHeldBack ? nowNanos : heldBackNanos;
+      resize(round.take(), nowNanos);
+      used = queriesUnderWay;
       resizedNanos = nowNanos;
-      roundNanos = 0;
-      roundAnswers = 0;
       wasHeldBack = hasWaiting;
     }
   }
@@ -107,21 +123,18 @@ public final class ReadWindow {
     wasHeldBack = true;
   }
 
-  private void resize(long meanNanos) {
-    double ratio = (double) toleratedNanos() / Math.max(1, meanNanos - baseNanos);
-    if (ratio < 1 && size == LEAST_QUERIES) {
-      // Less room has not helped, so the store may have moved further away.
-      baseNanos += (Math.min(meanNanos, versionNanos) - baseNanos) / SMOOTHING;
-    }
+  private void resize(long meanNanos, long nowNanos) {
+    double ratio = (double) toleratedNanos() / Math.max(1, meanNanos - base.nanos());
     if (ratio < 1 || wasHeldBack) {
       int next = (int) (size * Math.min(2, (1 + ratio) / 2)) + (wasHeldBack ? INCREASE_QUERIES : 0);
       size = Math.clamp(next, LEAST_QUERIES, MOST_QUERIES);
-    } else {
+    } else if (nowNanos - heldBackNanos > IDLE_NANOS) {
       size += (FIRST_QUERIES - size) / SMOOTHING;
     }
   }
 
+  /** If it grew with the base, a queue that was taken for distance would grow further. */
   private long toleratedNanos() {
-    return Math.max(leastToleratedNanos, baseNanos / 2);
+    return Math.max(leastToleratedNanos, base.versionNanos() / 2);
   }
 }

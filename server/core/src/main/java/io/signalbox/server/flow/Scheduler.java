@@ -103,8 +103,8 @@ public final class Scheduler {
       boolean hasDearReads) {
     this.loop = loop;
     this.hasDearReads = hasDearReads;
-    this.ordinaryQueries = new ReadWindow(ReadWindow.ORDINARY_WAIT, loop.nowNanos());
-    this.urgentQueries = new ReadWindow(ReadWindow.URGENT_WAIT, loop.nowNanos());
+    this.ordinaryQueries = new ReadWindow(ReadWindow.ORDINARY_WAIT, wallClock, loop.nowNanos());
+    this.urgentQueries = new ReadWindow(ReadWindow.URGENT_WAIT, wallClock, loop.nowNanos());
     this.commitTime = commitTime;
     this.budgetBytes =
         Math.max(MIN_BUDGET_BYTES, Math.min(budgetBytes, heapBytes / BUDGET_DIVISOR));

@@ -28,8 +28,8 @@ import java.util.function.LongConsumer;
  * oldest version goes first, so that work which has begun ends. The scheduler bounds both lines.
  */
 final class PacedStore extends ForwardingStore {
-  /** A window holds so many portions, so that it never drains. */
-  private static final int PORTIONS = 4;
+  /** How often it looks for stuck queries, in the time that makes one stuck. */
+  private static final int CHECKS = 4;
 
   /** Reads get their versions while those ahead fill the window no more than so many times. */
   private static final int WINDOWS_AHEAD = 2;
@@ -70,6 +70,18 @@ final class PacedStore extends ForwardingStore {
   }
 
   @Override
+  public void freshVersion(Consumer<OptionalLong> done) {
+    long askedNanos = loop.nowNanos();
+    store.freshVersion(
+        version -> {
+          if (version.isPresent()) {
+            window.noteVersion(loop.nowNanos() - askedNanos);
+          }
+          done.accept(version);
+        });
+  }
+
+  @Override
   public void read(long version, List<Query> queries, Consumer<ReadResult> done) {
     queriesUnsent += queries.size();
     new Read(queries, done).beginAt(version);
@@ -88,19 +100,20 @@ final class PacedStore extends ForwardingStore {
       window.noteEmpty(nowNanos);
     }
     forgetStuck(nowNanos);
-    while (queriesUnderWay < window.size() && dated.peek() instanceof Read read) {
+    int room = window.room(nowNanos);
+    while (queriesUnderWay < room && dated.peek() instanceof Read read) {
       read.sendPortion(nowNanos);
     }
     while (queriesUnderWay + queriesUnsent < (long) WINDOWS_AHEAD * window.size()
         && fresh.poll() instanceof Read read) {
       queriesUnsent += read.queries.size();
-      store.freshVersion(version -> onFresh(read, nowNanos, version));
+      freshVersion(version -> onFresh(read, version));
     }
     boolean hasWaiting = !dated.isEmpty() || !fresh.isEmpty();
     window.setWaiting(hasWaiting);
     if (hasWaiting && !isCheckScheduled) {
       isCheckScheduled = true;
-      loop.schedule(Duration.ofNanos(window.stuckNanos() / PORTIONS), this::check);
+      loop.schedule(Duration.ofNanos(window.stuckNanos() / CHECKS), this::check);
     }
   }
 
@@ -122,9 +135,8 @@ final class PacedStore extends ForwardingStore {
     advance();
   }
 
-  private void onFresh(Read read, long askedNanos, OptionalLong version) {
+  private void onFresh(Read read, OptionalLong version) {
     if (version.isPresent()) {
-      window.noteVersion(loop.nowNanos() - askedNanos);
       onVersion.accept(version.getAsLong());
       read.beginAt(version.getAsLong());
     } else {
@@ -160,7 +172,7 @@ final class PacedStore extends ForwardingStore {
 
     /** It is the first in line. */
     void sendPortion(long nowNanos) {
-      int count = Math.min(queries.size() - sent, window.size() / PORTIONS);
+      int count = Math.min(queries.size() - sent, window.portion(nowNanos));
       Portion portion = new Portion(sent, count, nowNanos);
       sent += count;
       if (sent == queries.size()) {
@@ -177,7 +189,7 @@ final class PacedStore extends ForwardingStore {
       if (result instanceof ReadResult.Found found) {
         if (portion.count > 0) {
           answeredSentNanos = portion.sentNanos;
-          window.noteAnswer(portion.sentNanos, loop.nowNanos());
+          window.noteAnswer(portion.sentNanos, loop.nowNanos(), queriesUnderWay + portion.count);
         }
         for (int i = 0; i < portion.count; i++) {
           pages[portion.from + i] = found.pages().get(i);

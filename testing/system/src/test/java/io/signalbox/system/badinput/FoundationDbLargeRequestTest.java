@@ -14,6 +14,7 @@ import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The same requests against the store whose limits the contract has taken over. */
 @NeedsFoundationDb
@@ -25,16 +26,31 @@ class FoundationDbLargeRequestTest extends LargeRequestTest {
 
   @Test
   void aFrameFullOfSmallSetsIsOneMulti() throws Exception {
-    List<String> paths = IntStream.range(0, 25_000).mapToObj("/jobs/job-%06d"::formatted).toList();
+    setAllAtOnce("/jobs", false);
+  }
+
+  /** Its conflicts fit only as ranges, which cover the znodes between its own. */
+  @Test
+  @ExpectedToFail
+  void aFrameFullOfSmallSetsPassesBesideAWriter() throws Exception {
+    setAllAtOnce("/busy", true);
+  }
+
+  private void setAllAtOnce(String parent, boolean hasWriter) throws Exception {
+    List<String> paths = IntStream.range(0, 25_000).mapToObj((parent + "/job-%06d")::formatted).toList();
     // The reply has a Stat for each.
     var config = new ZKClientConfig();
     config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(4 << 20));
     var client = new ZooKeeper(cluster.server(1), (int) LONG_TIMEOUT.toMillis(), _ -> {}, config);
+    var other = new ZooKeeper(cluster.server(1), (int) LONG_TIMEOUT.toMillis(), _ -> {});
     try {
-      client.create("/jobs", null, OPEN_ACL_UNSAFE, PERSISTENT);
+      client.create(parent, null, OPEN_ACL_UNSAFE, PERSISTENT);
       for (List<String> some : paths.stream().gather(Gatherers.windowFixed(1000)).toList()) {
         client.multi(
             some.stream().map(it -> Op.create(it, null, OPEN_ACL_UNSAFE, PERSISTENT)).toList());
+      }
+      if (hasWriter) {
+        keepSetting(other, other.create(paths.get(12_345) + "x", null, OPEN_ACL_UNSAFE, PERSISTENT));
       }
 
       client.multi(paths.stream().map(it -> Op.setData(it, new byte[] {1}, -1)).toList());
@@ -42,6 +58,15 @@ class FoundationDbLargeRequestTest extends LargeRequestTest {
       assertThat(client.getData(paths.getLast(), false, null)).containsExactly(1);
     } finally {
       client.close();
+      other.close();
     }
+  }
+
+  private static void keepSetting(ZooKeeper client, String path) {
+    client.setData(path, null, -1, (code, _, _, _) -> {
+      if (code == 0) {
+        keepSetting(client, path);
+      }
+    }, null);
   }
 }
