@@ -4,9 +4,12 @@ import static io.signalbox.protocol.ErrorCode.OK;
 import static io.signalbox.server.Client.EPHEMERAL;
 import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.auth;
+import static io.signalbox.server.Client.check;
 import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.delete;
 import static io.signalbox.server.Client.exists;
 import static io.signalbox.server.Client.get;
+import static io.signalbox.server.Client.multi;
 import static io.signalbox.server.Client.set;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -16,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the stock clients do after a reconnect neither escapes a limit nor is stuck under one. */
@@ -41,6 +45,63 @@ class LimitedLibrariesTest extends WithOperator {
     assertThat(cache.reply(last).error()).isEqualTo(OK);
   }
 
+  @ParameterizedTest
+  @CsvSource({"multi, 600", "set, 600", "delete, 600", "multi, 3000"})
+  void aWriteThatMayReleaseALockWaitsBehindReadsForAThirdOfTheTimeout(String kind, int reads) {
+    admin.must(create("/lock", PERSISTENT));
+    Client owner = rig.connect(1);
+    limit(path("/team"), 0, 50, 0, 0);
+    IntStream.range(0, reads).forEach(_ -> owner.send(get("/team", false)));
+    rig.runFor(ofSeconds(1));
+    owner.send(
+        switch (kind) {
+          case "multi" -> multi(check("/lock", 0), delete("/lock"));
+          case "set" -> set("/lock", "free");
+          default -> delete("/lock");
+        });
+
+    rig.runFor(ofMillis(3200));
+    assertThat(owner.isConnected()).isTrue();
+    rig.runFor(ofMillis(300));
+    assertThat(owner.isConnected()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600, true", "3000, true", "600, false", "3000, false"})
+  void soDoesOneThatCameBeforeItsLimitApplied(int reads, boolean writes) {
+    limit(user("dan"), 0, 50, 0, 0);
+    Client owner = rig.connect(1);
+    owner.send(auth("digest", "dan:secret"));
+    IntStream.range(0, reads).forEach(_ -> owner.send(get("/team", false)));
+    owner.send(writes ? set("/team", "free") : get("/team", false));
+    rig.runFor(ofMillis(3500));
+
+    assertThat(owner.isConnected()).isEqualTo(!writes);
+  }
+
+  @Test
+  void aWriteThatHasBeenServedHoldsNoCacheToThatBound() {
+    Client cache = rig.connect(1);
+    limit(path("/team"), 0, 50, 0, 0);
+    cache.send(set("/team", "v"));
+    IntStream.range(0, 600).forEach(_ -> cache.send(get("/team", false)));
+    rig.runFor(ofSeconds(10));
+
+    assertThat(cache.isConnected()).isTrue();
+  }
+
+  @Test
+  void anOwnerThatDoesNotPingWhileItWaitsHasHalfOfItsTimeoutToReconnect() {
+    Client owner = rig.connect(1);
+    owner.must(create("/lock", EPHEMERAL));
+    limit(path("/team"), 0, 50, 0, 0);
+    owner.pinging = false;
+    IntStream.range(0, 600).forEach(_ -> owner.send(get("/team", false)));
+    rig.runFor(ofMillis(5100));
+
+    assertThat(owner.isConnected()).isFalse();
+  }
+
   @Test
   void aReadThatCannotPassStillEndsInAHangUp() {
     admin.must(set("/team", "v".repeat(100_000)));
@@ -63,6 +124,27 @@ class LimitedLibrariesTest extends WithOperator {
     rig.runFor(ofSeconds(2));
 
     assertThat(admin.call(exists("/team", false)).stat().getVersion()).isBetween(30, 50);
+  }
+
+  @Test
+  void soDoCallsThatTheServerReadsWithPauses() {
+    limit(user("dan"), 20, 0, 0, 0);
+    Client node = resumedNode();
+    IntStream.range(0, 150).forEach(_ -> node.send(set("/team", "v".repeat(100_000))));
+    node.send(auth("digest", "dan:secret"));
+    rig.runFor(ofSeconds(3));
+
+    assertThat(admin.call(exists("/team", false)).stat().getVersion()).isBetween(20, 70);
+  }
+
+  @Test
+  void suchCallsAreServedIfNoLoginFollows() {
+    limit(user("dan"), 20, 0, 0, 0);
+    Client node = resumedNode();
+    IntStream.range(0, 150).forEach(_ -> node.send(set("/team", "v".repeat(100_000))));
+    rig.runFor(ofSeconds(4));
+
+    assertThat(admin.call(exists("/team", false)).stat().getVersion()).isEqualTo(150);
   }
 
   @Test

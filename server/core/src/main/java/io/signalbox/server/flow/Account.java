@@ -113,6 +113,11 @@ public abstract class Account {
     return accounts.crowdsOut(waitingBytes);
   }
 
+  /** Whether the loop could hold as much again as it does. */
+  public final boolean hasMemoryToSpare() {
+    return accounts.isHalfEmpty();
+  }
+
   /** What a batch of several writes may weigh now. */
   public final int maxBatchBytes() {
     return scheduler.writePipelines.maxBatchBytes();

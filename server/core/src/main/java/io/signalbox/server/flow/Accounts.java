@@ -108,6 +108,10 @@ public final class Accounts {
     return Math.clamp(poolBytes / (holders.size() + 1), MIN_DECODED_BYTES, MAX_DECODED_BYTES);
   }
 
+  boolean isHalfEmpty() {
+    return heldBytes < limitBytes / 2;
+  }
+
   /** The pool is nearly full, and these are a usual part of it. */
   boolean crowdsOut(long waitingBytes) {
     return heldBytes > limitBytes - limitBytes / 8

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +104,10 @@ public final class Backlog {
     return calls;
   }
 
+  boolean hasOpCode(IntPredicate matches) {
+    return anyFrame(it -> matches.test(Call.opCode(it.array(), it.arrayOffset(), it.remaining())));
+  }
+
   /** Looks at the frames, oldest first, until one matches. */
   private boolean anyFrame(Predicate<ByteBuffer> matches) {
     for (ByteBuffer chunk : chunks) {
@@ -180,7 +185,8 @@ public final class Backlog {
     beginBurst();
   }
 
-  private void beginBurst() {
+  /** Ends any pause. */
+  void beginBurst() {
     burstBytes = 0;
     if (pause != null) {
       pause.cancel();

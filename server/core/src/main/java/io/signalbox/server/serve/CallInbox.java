@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -274,8 +276,29 @@ public abstract class CallInbox extends Outbox {
         .toList();
   }
 
+  /** Whether any of its calls matches. Those in the backlog are judged by their op codes. */
+  public final boolean hasCallLike(Predicate<Call> decoded, IntPredicate opCode) {
+    for (Iterator<Call> calls = calls(); calls.hasNext(); ) {
+      if (decoded.test(calls.next())) {
+        return true;
+      }
+    }
+    return backlog != null && backlog.hasOpCode(opCode);
+  }
+
   public final boolean isReading() {
     return backlog == null || backlog.isReading();
+  }
+
+  /**
+   * Ends a pause of its {@link Backlog}, if there is one and memory allows. Tells whether it did.
+   */
+  public final boolean cutPauseShort() {
+    if (backlog == null || backlog.isReading() || !hasMemoryToSpare()) {
+      return false;
+    }
+    backlog.beginBurst();
+    return true;
   }
 
   /** What all its calls take of the heap. */

@@ -1,6 +1,7 @@
 package io.signalbox.server.tenants;
 
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.serve.Backlog;
 import io.signalbox.server.serve.Connection;
 import java.time.Duration;
 
@@ -12,28 +13,52 @@ final class LateLogins {
   /** A busy client may never pause. */
   private static final int MAX_LOOKS = 3;
 
-  private LateLogins() {}
+  /** After a pause of the {@link Backlog}. They outlast a rest of the link, which may follow. */
+  private static final int LOOKS_AFTER_OWN_PAUSE = 6;
+
+  private final Loop loop;
+  private final Connection connection;
+  private final Runnable then;
+
+  /** No limit delays a call for longer. */
+  private final long untilNanos;
+
+  private int looksLeft = MAX_LOOKS;
+
+  /** Whether the server has paused in reading, so that a silence may be its own doing. */
+  private boolean hasPaused;
+
+  private LateLogins(Loop loop, Connection connection, Runnable then) {
+    this.loop = loop;
+    this.connection = connection;
+    this.then = then;
+    this.untilNanos =
+        connection.nowNanos() + connection.lease().timeoutNanos() / 3 - PAUSE.toNanos();
+  }
 
   /** Runs the task later, once the connection has those logins, unless it has ceased to serve. */
   static void await(Loop loop, Connection connection, Runnable then) {
-    look(loop, connection, Duration.ZERO, MAX_LOOKS, then);
+    loop.schedule(Duration.ZERO, new LateLogins(loop, connection, then)::look);
   }
 
-  private static void look(Loop loop, Connection connection, Duration in, int left, Runnable then) {
-    loop.schedule(
-        in,
-        () -> {
-          if (!connection.isServing()) {
-            return;
-          }
-          connection.waitingLogins().forEach(connection::foresee);
-          if (left == 0
-              || !connection.credentials().provenNames().isEmpty()
-              || connection.nowNanos() - connection.heardNanos() >= PAUSE.toNanos()) {
-            then.run();
-          } else {
-            look(loop, connection, PAUSE, left - 1, then);
-          }
-        });
+  private void look() {
+    if (!connection.isServing()) {
+      return;
+    }
+    connection.waitingLogins().forEach(connection::foresee);
+    if (connection.cutPauseShort()) {
+      hasPaused = true;
+      looksLeft = LOOKS_AFTER_OWN_PAUSE;
+    }
+    long nowNanos = connection.nowNanos();
+    if (looksLeft-- == 0
+        || !connection.credentials().provenNames().isEmpty()
+        || nowNanos - untilNanos >= 0
+        || !connection.isReading()
+        || (!hasPaused && nowNanos - connection.heardNanos() >= PAUSE.toNanos())) {
+      then.run();
+    } else {
+      loop.schedule(PAUSE, this::look);
+    }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.protocol.Call;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.protocol.OpCode;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.runtime.Loop;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>No call waits for over a third of the timeout. The connection is closed instead. But time
  *       behind reads that are being let through does not count: a cache answers a hang-up by
- *       reading everything again, and would never finish.
+ *       reading everything again, and would never finish. It does count for a change, which may
+ *       release a lock. And a client that does not ping meanwhile is hung up on in time to resume.
  *   <li>The deletes of the session's own ephemerals do not wait, so a lock can always be released.
  *       The calls ahead of one go on credit. If they are too many to wait for, or have waited too
  *       long for want of credit, they are refused, and the hang-up follows the delete.
@@ -67,8 +69,14 @@ final class SessionThrottle extends Limiter {
 
   private long waitedNanos;
 
-  /** When a read last began or ceased to wait, with no release behind it. */
+  /** When a read last began or ceased to wait. */
   private long readMovedNanos;
+
+  /** How many calls have been answered once none that {@link #isChange} is left. */
+  private long changesEnd;
+
+  /** Since when there have been such calls without a break. */
+  private long changesSinceNanos;
 
   /** Null unless it is to run before the first read or write. */
   private @Nullable Runnable beforeFirstCall;
@@ -89,6 +97,31 @@ final class SessionThrottle extends Limiter {
     this.context = context;
     this.connection = connection;
     this.readMovedNanos = connection.nowNanos() - connection.lease().timeoutNanos();
+    if (connection.hasCallLike(SessionThrottle::isChange, SessionThrottle::isChange)) {
+      noteChange();
+    }
+  }
+
+  /** A create releases no lock, and recipes send one behind a cache's reads at each reconnect. */
+  private static boolean isChange(int opCode) {
+    return OwnDeletes.mayHaveOpCode(opCode)
+        || opCode == OpCode.SET_DATA
+        || opCode == OpCode.SET_ACL;
+  }
+
+  private static boolean isChange(Call call) {
+    return call.request() instanceof Request.Write && !(call.request() instanceof Request.Create);
+  }
+
+  /** The newest call is one, or is behind one. */
+  private void noteChange() {
+    changesSinceNanos = hasChanges() ? changesSinceNanos : connection.nowNanos();
+    changesEnd =
+        connection.answeredCalls() + connection.callCount() + connection.backloggedFrames();
+  }
+
+  private boolean hasChanges() {
+    return connection.answeredCalls() < changesEnd;
   }
 
   @Override
@@ -102,7 +135,10 @@ final class SessionThrottle extends Limiter {
       return 0;
     } else if (isLeaving()) {
       return admitOnlyRelease(calls);
-    } else if (hasDelayedCalls() && !hasReleases() && !isAtRead() && hangUpIfOverdue()) {
+    } else if (hasDelayedCalls()
+        && !hasReleases()
+        && (hasChanges() || !isAtRead())
+        && hangUpIfOverdue()) {
       return 0;
     }
     boolean wasWaiting = isWaiting();
@@ -195,6 +231,9 @@ final class SessionThrottle extends Limiter {
 
   @Override
   protected void noteFrame(byte[] bytes, int offset, int length) {
+    if (isChange(connection.lastOpCode())) {
+      noteChange();
+    }
     if (connection.backloggedFrames() > 0 && OwnDeletes.mayHaveOpCode(connection.lastOpCode())) {
       releases().noteBacklogged(bytes, offset, length);
     }
@@ -228,7 +267,7 @@ final class SessionThrottle extends Limiter {
 
   private void noteMoved() {
     waitedNanos = connection.nowNanos();
-    if (isAtRead() && !hasReleases()) {
+    if (isAtRead()) {
       readMovedNanos = waitedNanos;
     }
   }
@@ -310,9 +349,17 @@ final class SessionThrottle extends Limiter {
 
   private void onDeadline() {
     deadline = null;
-    if (isWaiting() && !hangUpIfOverdue()) {
+    if ((isWaiting() || isStalledBySilence()) && !hangUpIfOverdue()) {
       watchDeadline();
     }
+  }
+
+  /** Its lease ran out while it was delayed, and its client may wait for answers and not ping. */
+  private boolean isStalledBySilence() {
+    return phase == Phase.PAYING
+        && hasDelayedCalls()
+        && connection.hasHeldReply()
+        && connection.nowNanos() - connection.heardNanos() >= maxDelayNanos();
   }
 
   private boolean hangUpIfOverdue() {
@@ -342,8 +389,13 @@ final class SessionThrottle extends Limiter {
 
   private long nanosLeft() {
     long nowNanos = connection.nowNanos();
-    return maxDelayNanos()
-        - Math.min(nowNanos - connection.oldestArrivalNanos(), nowNanos - readMovedNanos);
+    long left = maxDelayNanos() - (nowNanos - readMovedNanos);
+    if (hasChanges()) {
+      left = Math.min(left, maxDelayNanos() - (nowNanos - changesSinceNanos));
+    }
+    long silentNanos = nowNanos - connection.heardNanos();
+    left = Math.min(left, connection.lease().timeoutNanos() / 2 - silentNanos);
+    return Math.max(left, maxDelayNanos() - (nowNanos - connection.oldestArrivalNanos()));
   }
 
   @SuppressWarnings("ReferenceEquality") // A client may send the same call twice.
