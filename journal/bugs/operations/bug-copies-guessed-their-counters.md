@@ -8,7 +8,7 @@
 
 **Cause.** `Copy` raised a counter at its very end, only for parents that it copied, and past each name that ended in ten digits, measured from the last raise. It also missed a cluster's offset of names unless that had lost versions too.
 
-**Fix.** [A copy has its counter from the start](../../decisions/operations/a-copy-has-its-counter-from-the-start.md), and each child carries its parent's. A node that is listed as left alone keeps its counter, unless it gets children.
+**Fix.** [A copy has its counter from the start](../../decisions/operations/a-copy-has-its-counter-from-the-start.md), and each child carries its parent's.
 
 **The other users of ten digits.** Where a wrong guess changed data or an answer, `SequentialName.isBelow` now asks the parent's counter.
 
@@ -23,4 +23,4 @@
 
 Ephemerals that a program has numbered in order, below a counter that has moved since, still pass for a queue. Nothing stored tells them apart, and the answer says that it is a guess.
 
-**Tests.** `TreeCommandsTest`, from `aQueueThatGrowsWhileItIsCopiedGoesOnAfterItsLastChild` to `aNodeThatIsLeftAloneKeepsItsCounter`, and `DumpCountersTest`, `WithoutClientsTest` and `InspectorTest.ephemeralsWhoseNumbersNoCounterGaveAreLocksOfTheirOwn`.
+**Tests.** `TreeCommandsTest`, from `aQueueThatGrowsWhileItIsCopiedGoesOnAfterItsLastChild` to `aDrainedQueueThatDiffersStillGetsItsCounter`, and `DumpCountersTest`, `WithoutClientsTest` and `InspectorTest.ephemeralsWhoseNumbersNoCounterGaveAreLocksOfTheirOwn`.

@@ -9,15 +9,15 @@
 | Option | Verdict |
 |---|---|
 | At the end, as before. | A producer got 172 of 230 names twice. A killed run leaves the counter low. |
-| At the start, and the children add to it. | Safe, but a copy of 25,000 children goes on at 50,000, and each copy of a copy adds as much again. |
+| **At the start, and the children of later transactions add to it.** | Chosen. A copied queue of 25,000 jobs goes on at up to 50,000. |
 | Close the parent with an ACL until the end. | A killed run leaves it closed, and a queue that is in use cannot be closed. |
-| **At the start, and a child that it includes does not add to it.** | Chosen. |
+| At the start, and a child that it includes does not add to it. | Built first, in 01dc8af6. It is exact, but [a cversion fell](../../bugs/operations/bug-a-copy-lowered-a-cversion.md). |
 
-The transaction that creates such children takes them off the counter again, so no committed counter falls. The change stream has that as a raise by a negative number, which every release applies as it stands. Once a client has created a child, the counter is no longer the original's, and the rest of the children count as usual. That needs no record of progress, so a second run ends at the same counter.
+A cversion is twice the counter less the children, so no child can come without adding to the counter. Two cases stay exact. A transaction raises counters last, so a queue that comes in one has the original's. And a large directory that has never given out a name (`PlainDirectory`) gets no counter in advance. One of 25,000 random ids did end in a number below its counter, so a few such are put down to chance if they are as long as the other ids. A job that is mistaken so has its counter only at the end of the copy.
 
-Two traps. A sequential create takes an untouched counter to mean that its name is free, so the transaction still writes that key. And batches run side by side, so two raises of one parent would add up. A raise therefore rewrites the parent's identity, on which each batch depends. To depend on the counter instead would let a busy producer starve it.
+Batches run side by side, so two raises of one parent would add up. A raise therefore rewrites the parent's identity, on which each batch depends. To depend on the counter instead would let a busy producer starve it.
 
-**Cost.** A cversion is twice the counter less the children. So that of a copy falls, by one for each child, until it is the original's. The original itself is known by its ctime, and its cversion keeps rising if a dump is loaded back into it. `history` of 0.6 lists the negative raises as skips.
+**Cost.** A copy skips at most one name for each child. `cp` lists a large directory twice if it has never lost a child.
 
 ## A queue that grows while it is read
 
@@ -35,4 +35,6 @@ Only here is there anything to guess, and `DumpCounters` does it before any chan
 
 - A line's `nextSequence` stands. It is raised only over children that follow closely on it: 1,000 names, and ten more for each such child. An edited dump has those, and so has one that 0.6 took of a busy queue.
 - Without one, a name may be sequential if it ends in exactly ten digits with a leading zero, or follows its sibling by one. It is covered if that skips under 100,000 names. Otherwise the load is refused, and prints the line to add.
-- Anything else is taken for a time or an id. A lone job with a number over a billion is the one case that this gets wrong, and a line for its parent mends that.
+- After a prefix that ends in a digit, names count if all of a parent's are under 100,000, or lie close together under a billion.
+- The top of a dump is never refused, since no dump has its parent. If it is in doubt, the load warns and raises nothing.
+- Anything else is taken for a time or an id. That is wrong for scattered jobs over a billion, or over 100,000 after a digit, and a line for their parent mends it.

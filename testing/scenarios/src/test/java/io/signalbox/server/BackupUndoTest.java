@@ -30,6 +30,7 @@ import io.signalbox.server.recovery.CounterJump;
 import io.signalbox.server.schema.cluster.Margin;
 import io.signalbox.server.schema.cluster.Timeline;
 import io.signalbox.server.schema.events.Author;
+import io.signalbox.server.tree.PutBack;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -100,6 +101,50 @@ class BackupUndoTest {
     assertThat(LastRestore.clearing(alone, before, notes.stream(), after.date()).counterMargin())
         .isGreaterThan(given);
     assertThat(LastRestore.clearing(alone, after, notes.stream(), after.date())).isEqualTo(alone);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsNoteDoesNotChargeEveryParentWithABusyQueuesCounter(boolean isDeleted) {
+    raiseTheQueueTo(1_200_000_000);
+    backUp();
+    if (isDeleted) {
+      deleteAll("/q");
+    } else {
+      client.must(Client.delete("/q/1200000000"));
+    }
+
+    restore();
+
+    assertThat(notes).isNotEmpty().allMatch(it -> it.namesSkipped() < 20_000_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The last assertion fails: a note has one number for all parents",
+      withExceptions = AssertionError.class)
+  void aBackupThatLacksABusyQueueClearsTheNamesOfItsLaterRestore() {
+    raiseTheQueueTo(1_200_000_000);
+    backUp();
+    deleteAll("/q");
+    Plan.Copy before = copyOfNow();
+    restore();
+    long given = Long.parseLong(submit("next").substring("/q/".length()));
+
+    CounterJump alone = before.jumpTo(1L << 60, before.date());
+    assertThat(LastRestore.clearing(alone, before, notes.stream(), before.date()).counterMargin())
+        .isGreaterThan(given);
+  }
+
+  private void raiseTheQueueTo(long counter) {
+    var store = ChangeStreamTest.blockingStore(rig, rig.clientLoop);
+    var quotas = store.newQuotaCache();
+    List<PutBack> raise = List.of(PutBack.raising("/q", counter));
+    var _ =
+        store.tryToCommit(
+            store.look(view -> view.version()),
+            List.of(view -> PutBack.transaction(raise, OPERATOR, 0, view, quotas)));
+    assertThat(submit("busy")).isEqualTo("/q/" + counter);
   }
 
   @Test

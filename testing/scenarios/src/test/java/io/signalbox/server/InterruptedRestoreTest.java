@@ -84,6 +84,14 @@ class InterruptedRestoreTest implements Report {
   }
 
   @Test
+  void soDoesOneWhoseSessionsAreNoLongerTheStores() {
+    backUp(1);
+    backup.add(new Item.Session(7, true, 10_000, new byte[16], Long.MAX_VALUE, false));
+
+    assertThatThrownBy(() -> restore(true)).hasMessageContaining("later writes may be missing");
+  }
+
+  @Test
   void aBackupFromBeforeAServerRanIsRefusedThoughALaterMoveHasStoppedTheStore() {
     backUp(1);
     int server = regions.primary.startServer();

@@ -19,6 +19,7 @@ import io.signalbox.data.item.Item;
 import io.signalbox.data.tree.Copy;
 import io.signalbox.data.tree.Diff;
 import io.signalbox.data.tree.Editor;
+import io.signalbox.data.tree.PlainDirectory;
 import io.signalbox.data.tree.Removal;
 import io.signalbox.data.tree.StoreTree;
 import io.signalbox.data.tree.Subtrees;
@@ -219,7 +220,7 @@ class TreeCommandsTest extends WithOperator {
 
     assertThat(copy("/q", "/r", false).count(Result.DIFFERS)).isZero();
 
-    assertThat(names).hasSize(31).isSorted().startsWith("/r/job-0000003000");
+    assertThat(names).hasSize(31).isSorted().allMatch(it -> it.compareTo("/r/job-0000003000") >= 0);
     assertThat(clientsWalk("/r")).hasSize(3032);
   }
 
@@ -232,7 +233,8 @@ class TreeCommandsTest extends WithOperator {
     Archiving archiving = new Archiving(rig).start().awaitBase();
 
     killAfter(300, () -> copy("/q", "/r", false));
-    assertThat(Subtrees.nextName(nodes("/r").findFirst().orElseThrow())).isEqualTo(6000);
+    assertThat(Subtrees.nextName(nodes("/r").findFirst().orElseThrow()))
+        .isGreaterThanOrEqualTo(6000);
     copy("/q", "/r", false);
 
     When end = archiving.catchUp();
@@ -240,7 +242,8 @@ class TreeCommandsTest extends WithOperator {
     archiving.archive().replay(archiving.archive().zxidOf(end), List.of(replayed));
     assertThat(replayed.nodes().get("/r").state().stat())
         .isEqualTo(client.call(Client.exists("/r", false)).stat());
-    assertThat(client.call(create("/r/job-", SEQUENTIAL)).path()).isEqualTo("/r/job-0000006000");
+    assertThat(client.call(create("/r/job-", SEQUENTIAL)).path())
+        .isBetween("/r/job-0000006000", "/r/job-0000012000");
   }
 
   @Test
@@ -273,13 +276,68 @@ class TreeCommandsTest extends WithOperator {
   }
 
   @Test
-  void aNodeThatIsLeftAloneKeepsItsCounter() {
-    client.make("/q", "/q/a", "/r");
-    client.must(Client.delete("/q/a"), set("/r", "mine"));
+  void aDrainedQueueThatDiffersStillGetsItsCounter() {
+    client.make("/q");
+    client.must(create("/q/job-", SEQUENTIAL), Client.delete("/q/job-0000000000"));
+    client.must(Client.container("/r"));
 
     assertThat(copy("/q", "/r", false).count(Result.DIFFERS)).isOne();
 
-    assertThat(client.call(Client.exists("/r", false)).stat().getCversion()).isZero();
+    assertThat(client.call(create("/r/job-", SEQUENTIAL)).path()).isEqualTo("/r/job-0000000001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theCversionOfACopyNeverFalls(boolean exists) {
+    client.make("/q");
+    client.must(Client.times(600, _ -> create("/q/job-", SEQUENTIAL)));
+    if (exists) {
+      client.make("/r");
+    }
+    List<Integer> seen = new ArrayList<>();
+    rate = 200;
+    listener = (_, _) -> seen.add(client.call(Client.exists("/r", false)).stat().getCversion());
+
+    copy("/q", "/r", false);
+
+    assertThat(seen).hasSize(601).isSorted();
+  }
+
+  @Test
+  void theJobsOfAQueueThatWasMadeAnewAreNeverOverwritten() {
+    String job = "/q/job-0000000000";
+    client.make("/q");
+    client.must(create("/q/job-", SEQUENTIAL), create(job + "/part", PERSISTENT));
+    List<Item.Node> dump = nodes("/q").toList();
+    remove("/q", false, false);
+    rig.runFor(SOON);
+    client.make("/q");
+    client.must(create("/q/job-", SEQUENTIAL), create(job + "/part", PERSISTENT));
+    client.must(set(job, "new"), set(job + "/part", "new"));
+    Editor editor = editor(false);
+
+    Copy.run(dump.iterator(), "/q", it -> it, Map.of(), true, editor);
+
+    assertThat(editor.count(Result.ANOTHER_JOB)).isEqualTo(2);
+    assertThat(client.call(get(job, false)).text()).isEqualTo("new");
+    assertThat(client.call(get(job + "/part", false)).text()).isEqualTo("new");
+  }
+
+  @Test
+  void butTheJobItselfIsAndSoIsACopyThatHasFallenBehind() {
+    String job = "/q/job-0000000000";
+    client.make("/q");
+    client.must(create("/q/job-", SEQUENTIAL));
+    List<Item.Node> dump = nodes("/q").toList();
+    rig.runFor(SOON);
+    copy("/q", "/r", false);
+    rig.runFor(SOON);
+    client.must(set(job, "changed"));
+
+    assertThat(copy("/q", "/r", true).count(Result.SET)).isOne();
+    Editor editor = editor(false);
+    Copy.run(dump.iterator(), "/q", it -> it, Map.of(), true, editor);
+    assertThat(editor.count(Result.SET)).isOne();
   }
 
   @ParameterizedTest
@@ -577,8 +635,8 @@ class TreeCommandsTest extends WithOperator {
   }
 
   private Stream<Item.Node> nodes(String path) {
-    return stream(Walk.withinCounters(new StoreTree(store, true), path))
-        .map(TreeSource.Found::withCounter);
+    TreeSource source = new StoreTree(store, true);
+    return stream(Walk.withinCounters(source, path)).map(it -> PlainDirectory.toCopy(source, it));
   }
 
   private static Stream<TreeSource.Found> stream(Walk walk) {

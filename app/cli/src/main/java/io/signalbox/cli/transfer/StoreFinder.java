@@ -19,8 +19,12 @@ import io.signalbox.data.cutover.OldStore;
 import io.signalbox.data.snapshot.BackupReader;
 import io.signalbox.foundationdb.FoundationDbException;
 import io.signalbox.foundationdb.FoundationDbSettings;
+import io.signalbox.runtime.Address;
 import io.signalbox.server.recovery.TransferFailure;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -42,6 +46,8 @@ public final class StoreFinder implements AutoCloseable {
 
   /** It has often been taken down by now, and clients are waiting. */
   private static final Duration PATIENCE = Duration.ofSeconds(4);
+
+  private static final int CONNECT_MILLIS = 1000;
 
   private final Configuration own;
   private @Nullable Target found;
@@ -96,10 +102,43 @@ public final class StoreFinder implements AutoCloseable {
             .with(FOUNDATIONDB_CONNECT_TIMEOUT, PATIENCE.toSeconds() + "s");
     try {
       found = new Target(configuration, FoundationDbSettings.EXISTING_TREE);
+    } catch (TransferFailure | FoundationDbException | CommandFailure | UncheckedIOException _) {
+      return Optional.empty();
+    }
+    try {
       found.blocking().requireAnswer(PATIENCE);
       return Optional.of(found.blocking());
     } catch (TransferFailure | FoundationDbException | CommandFailure | UncheckedIOException _) {
+      if (!configuration.usesFoundationDb()) {
+        requireTakenDown(configuration.get(STORE_NODES), location);
+      }
       return Optional.empty();
+    }
+  }
+
+  /** A store that is only slow serves again, beside its copy. */
+  private void requireTakenDown(List<Address> nodes, String location) {
+    // The new store may have taken the addresses over, under another name.
+    List<Address> taken =
+        own.usesFoundationDb() || locationOf(own).equals(location)
+            ? List.of()
+            : own.get(STORE_NODES);
+    for (Address node : nodes) {
+      if (!taken.contains(node) && accepts(node)) {
+        throw new TransferFailure(
+            ("the old store does not answer, but %s takes connections, so it may only be paused."
+                    + " Run this again once it answers, or end its nodes for good")
+                .formatted(node));
+      }
+    }
+  }
+
+  private static boolean accepts(Address node) {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_MILLIS);
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 }

@@ -25,6 +25,12 @@ final class Copying {
               "Would be left as they are, though they differ (see --overwrite)",
               true),
           new Wording(
+              Result.ANOTHER_JOB,
+              "taken",
+              "Left out, since other jobs may have their names (copy them to another path)",
+              "Would be left out, since other jobs may have their names",
+              true),
+          new Wording(
               Result.NO_PARENT,
               "orphan",
               "Left out, since their parent has gone or is ephemeral",

@@ -42,7 +42,7 @@ final class DumpCommand implements Runnable {
   @Override
   public void run() {
     try (LiveTree tree = LiveTree.toRead(cluster.configuration())) {
-      Stream<Item.Node> nodes = tree.nodesToCopy(path);
+      Stream<Item.Node> nodes = tree.nodesToDump(path);
       if (file == null) {
         write(nodes, Output.standard());
       } else {

@@ -1,6 +1,7 @@
 package io.signalbox.cli.tree;
 
 import io.signalbox.data.item.Item;
+import io.signalbox.data.tree.PlainDirectory;
 import io.signalbox.data.tree.Subtrees;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.nodes.SequentialName;
@@ -10,11 +11,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the counters that a dump's parents need beyond what their lines say. A line's counter
+ * Finds the counters that a dump's parents need in place of what their lines say. A line's counter
  * stands, but for children that follow closely on it, as in an edited dump. Without one, a number
  * that may be sequential is covered if that is cheap, and otherwise the operator must say
  * (journal/decisions/operations/a-copy-has-its-counter-from-the-start.md).
@@ -85,20 +87,33 @@ final class DumpCounters {
     @Nullable SequentialName last;
     long doubtful = -1;
     long doubtfulLine;
+    final PlainDirectory directory;
+    long numbered;
+    long lowest = Long.MAX_VALUE;
+    long highest = -1;
+    long highestLine;
 
     Parent(String place, Item.@Nullable Node node) {
       this.place = place;
       this.line = node == null ? 0 : DumpReader.lineOf(node);
       this.hasCounter = node != null && DumpReader.hasCounter(node);
       this.counter = node == null ? 0 : Subtrees.nextName(node);
+      this.directory = new PlainDirectory(counter);
     }
 
     void add(String child, long itsLine) {
       children++;
+      directory.add(child);
       if (!Paths.looksNumbered(child) || SequentialName.isBelow(child, counter)) {
         return;
       }
       SequentialName name = SequentialName.of(child);
+      numbered++;
+      lowest = Math.min(lowest, name.number());
+      if (name.number() > highest) {
+        highest = name.number();
+        highestLine = itsLine;
+      }
       int band = Long.SIZE - Long.numberOfLeadingZeros(name.number() - counter);
       bands.merge(band, new Band(1, name.number()), Band::plus);
       if (!hasCounter && name.number() > doubtful && mayBeSequential(name)) {
@@ -112,7 +127,16 @@ final class DumpCounters {
       boolean isInARow = new SequentialName(name.prefix(), name.number() - 1).equals(last);
       return Character.isDigit(name.prefix().charAt(name.prefix().length() - 1))
           ? isInARow && name.number() < FIRST_ID
-          : isInARow || name.number() < FIRST_TIME;
+          : name.number() < (isInARow ? Integer.MAX_VALUE : FIRST_TIME);
+    }
+
+    /** Whatever their prefixes, the ends of longer numbers are seldom all low or all close. */
+    void judgeTogether() {
+      boolean areClose = numbered > 1 && highest - lowest < CLOSE + CLOSE_A_CHILD * numbered;
+      if (!hasCounter && highest < (areClose ? FIRST_TIME : CHEAP)) {
+        doubtful = highest;
+        doubtfulLine = highestLine;
+      }
     }
 
     /** It is above the children that follow closely. */
@@ -132,12 +156,15 @@ final class DumpCounters {
   private final ToLongFunction<String> liveNextName;
   private final Deque<Parent> open = new ArrayDeque<>();
   private final Map<String, Long> nextNames = new HashMap<>();
+  private final Consumer<Doubt> onDoubt;
 
-  DumpCounters(ToLongFunction<String> liveNextName) {
+  /** A doubt that is not thrown raises no counter. */
+  DumpCounters(ToLongFunction<String> liveNextName, Consumer<Doubt> onDoubt) {
+    this.onDoubt = onDoubt;
     this.liveNextName = liveNextName;
   }
 
-  /** Takes the nodes in {@linkplain Subtrees#ORDER order}. It may throw a {@link Doubt}. */
+  /** Takes the nodes in {@linkplain Subtrees#ORDER order}. */
   void add(Item.Node node, String place) {
     while (!open.isEmpty() && !Subtrees.contains(open.peek().place, place)) {
       close(open.pop());
@@ -153,7 +180,7 @@ final class DumpCounters {
     open.push(new Parent(place, node));
   }
 
-  /** The counters by their places. It may throw a {@link Doubt}. */
+  /** The counters by their places. */
   Map<String, Long> finish() {
     while (!open.isEmpty()) {
       close(open.pop());
@@ -162,17 +189,22 @@ final class DumpCounters {
   }
 
   private void close(Parent parent) {
+    parent.judgeTogether();
     long next = parent.closeCounter();
     if (parent.doubtful >= next + CHEAP
         && parent.doubtful >= liveNextName.applyAsLong(parent.place) + CHEAP) {
-      throw new Doubt(parent.place, parent.line, parent.doubtfulLine, parent.doubtful + 1);
+      onDoubt.accept(
+          new Doubt(parent.place, parent.line, parent.doubtfulLine, parent.doubtful + 1));
+    } else {
+      next = Math.max(next, parent.doubtful + 1);
     }
-    next = Math.max(next, parent.doubtful + 1);
     if (next > 0 && parent.line != 0) {
       next = Math.max(next, parent.children);
     }
     if (next > parent.counter) {
       nextNames.put(parent.place, next);
+    } else if (parent.directory.isPlain()) {
+      nextNames.put(parent.place, 0L);
     }
   }
 }

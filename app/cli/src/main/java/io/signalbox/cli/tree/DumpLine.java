@@ -40,7 +40,6 @@ final class DumpLine {
   private static final Set<String> STAT_FIELDS =
       Set.of(
           "version",
-          "mtime",
           "cversion",
           "aversion",
           "czxid",
@@ -56,6 +55,7 @@ final class DumpLine {
   private Lifespan lifespan = Lifespan.UNLIMITED;
   private long nextName;
   private long ctime;
+  private long mtime;
 
   private DumpLine() {}
 
@@ -192,7 +192,7 @@ final class DumpLine {
         0,
         seen.contains("nextSequence") ? czxid : 0,
         fields.ctime,
-        0,
+        fields.mtime,
         0,
         0,
         fields.nextName,
@@ -238,14 +238,8 @@ final class DumpLine {
         nextName = in.nextLong();
         require(nextName >= 0 && nextName <= 10_000_000_000L);
       }
-      case "ctime" -> {
-        // No node gets it, but the dump's own original is known by it.
-        if (in.peek() == JsonToken.NUMBER) {
-          ctime = (long) in.nextDouble();
-        } else {
-          in.skipValue();
-        }
-      }
+      case "ctime" -> ctime = time(in);
+      case "mtime" -> mtime = time(in);
       default -> {
         if (!STAT_FIELDS.contains(name)) {
           throw new CommandFailure("a node has no %.80s".formatted(Json.string(name)));
@@ -264,6 +258,15 @@ final class DumpLine {
       owner = itsOwner;
       lifespan = itsLifespan;
     }
+  }
+
+  /** No node gets it, but a job is told by it from others of its name. */
+  private static long time(JsonReader in) throws IOException {
+    if (in.peek() == JsonToken.NUMBER) {
+      return (long) in.nextDouble();
+    }
+    in.skipValue();
+    return 0;
   }
 
   private static String string(JsonReader in) throws IOException {

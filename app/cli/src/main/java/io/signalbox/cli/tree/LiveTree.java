@@ -7,6 +7,7 @@ import io.signalbox.cli.transfer.TransferReport;
 import io.signalbox.data.access.BlockingStore;
 import io.signalbox.data.item.Item;
 import io.signalbox.data.stream.StreamState;
+import io.signalbox.data.tree.PlainDirectory;
 import io.signalbox.data.tree.StoreTree;
 import io.signalbox.data.tree.Subtrees;
 import io.signalbox.data.tree.TreeSource;
@@ -92,10 +93,20 @@ final class LiveTree implements AutoCloseable {
     }
   }
 
-  /** The subtree in order, for a copy or a dump, without /zookeeper unless it lies in that. */
+  /** The subtree in order, without /zookeeper unless it lies in that. */
+  Stream<Item.Node> nodesToDump(String path) {
+    return walk(path).map(Found::withCounter);
+  }
+
+  /** The same, but plain directories have no counters. */
   Stream<Item.Node> nodesToCopy(String path) {
+    TreeSource names = source(false);
+    return walk(path).map(it -> PlainDirectory.toCopy(names, it));
+  }
+
+  private Stream<Found> walk(String path) {
     require(path, false);
-    return stream(Walk.withinCounters(source(true), path)).map(Found::withCounter);
+    return stream(Walk.withinCounters(source(true), path));
   }
 
   /** The number of the node's next sequential child, were it to be created now if it is missing. */

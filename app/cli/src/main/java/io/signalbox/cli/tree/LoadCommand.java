@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.config.ClientSettings;
 import io.signalbox.cli.config.Configuration;
+import io.signalbox.cli.transfer.TransferReport;
 import io.signalbox.data.item.Item;
 import io.signalbox.data.tree.Copy;
 import io.signalbox.data.tree.Subtrees;
@@ -62,9 +63,24 @@ final class LoadCommand implements Callable<Integer> {
   }
 
   private Map<String, Long> counters(SortedNodes nodes, String top, LiveTree tree) {
-    DumpCounters counters = new DumpCounters(tree::nextName);
+    // No dump has its top's parent, so the top alone cannot be a reason to refuse one.
+    boolean[] isOneDump = {true};
+    String topsParent = Paths.parent(to == null ? top : to);
+    DumpCounters counters =
+        new DumpCounters(
+            tree::nextName,
+            doubt -> {
+              if (!isOneDump[0] || doubt.parentsLine() != 0 || !doubt.parent().equals(topsParent)) {
+                throw doubt;
+              }
+              TransferReport.warn(
+                  "%s may be a job whose queue has not counted so far. If so, load it again. %s"
+                      .formatted(NodePath.shown(top), remedy(doubt, top, tree)));
+            });
     try {
       for (Item.Node node : nodes) {
+        isOneDump[0] &=
+            node.path().equals(top) ? node.ctime() != 0 : Subtrees.contains(top, node.path());
         counters.add(node, to == null ? node.path() : Subtrees.moved(node.path(), top, to));
       }
       return counters.finish();

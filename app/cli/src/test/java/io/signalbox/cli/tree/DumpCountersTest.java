@@ -23,7 +23,8 @@ class DumpCountersTest {
   @ParameterizedTest
   @ValueSource(strings = {BARE, ABSENT, "{\"path\":\"/q\",\"nextSequence\":25000}"})
   void timesAndIdsMoveNoCounter(String parent) {
-    assertThat(counters(parent, new Random(1).longs(25_000, 0, Long.MAX_VALUE).boxed())).isEmpty();
+    assertThat(counters(parent, new Random(1).longs(25_000, 0, Long.MAX_VALUE).boxed()))
+        .allSatisfy((_, counter) -> assertThat(counter).isZero());
     assertThat(counters(parent, days(1_790_000_005_123L, 86_400_000))).isEmpty();
     assertThat(counters(parent, days(1_790_000_000L, 86_400))).isEmpty();
   }
@@ -59,6 +60,36 @@ class DumpCountersTest {
     assertThat(counters(ABSENT, jobs(first, first + 2))).containsEntry("/q", first + 2);
   }
 
+  @Test
+  void aLargeDirectoryThatHasGivenOutNoNameNeedsNoCounter() {
+    String parent = "{\"path\":\"/q\",\"nextSequence\":240}";
+
+    assertThat(counters(parent, days(1_790_000_000L, 86_400))).containsEntry("/q", 0L);
+    assertThat(counters(parent, days(1_790_000_000L, 86_400).skip(1))).isEmpty();
+    assertThat(counters(parent, jobs(0, 240))).isEmpty();
+    assertThat(counters(parent, days(1_790_000_000_123L, 86_400_000))).containsEntry("/q", 0L);
+    Stream<?> withAJob =
+        Stream.concat(days(1_790_000_005_123L, 86_400_000).skip(1), Stream.of("worker10000000239"));
+    assertThat(counters(parent, withAJob)).isEmpty();
+  }
+
+  @Test
+  void jobsOfAPriorityQueueAreKnownTogether() {
+    assertThat(counters(ABSENT, prioritized(2990))).containsEntry("/q", 3000L);
+    assertThatThrownBy(() -> counters(ABSENT, prioritized(147_400_000)))
+        .isInstanceOf(DumpCounters.Doubt.class);
+  }
+
+  @Test
+  void numbersThatNoCounterReachesAreNoJobs() {
+    assertThat(counters(ABSENT, jobs(4_155_550_100L, 4_155_550_110L))).isEmpty();
+  }
+
+  private static Stream<String> prioritized(long first) {
+    return LongStream.range(first, first + 10)
+        .mapToObj(it -> "queue-1%08X%010d".formatted(it % 2, it));
+  }
+
   private static Stream<Long> days(long first, long aDay) {
     return LongStream.range(0, 240).mapToObj(day -> first + day * aDay);
   }
@@ -70,7 +101,12 @@ class DumpCountersTest {
   private Map<String, Long> counters(String parent, Stream<?> names) {
     List<String> lines = new ArrayList<>(parent.isEmpty() ? List.of() : List.of(parent));
     names.map("{\"path\":\"/q/%s\"}"::formatted).sorted().forEach(lines::add);
-    DumpCounters counters = new DumpCounters(_ -> liveNextName);
+    DumpCounters counters =
+        new DumpCounters(
+            _ -> liveNextName,
+            doubt -> {
+              throw doubt;
+            });
     for (int i = 0; i < lines.size(); i++) {
       Item.Node node = DumpLine.parse(lines.get(i), i + 1L);
       counters.add(node, node.path());

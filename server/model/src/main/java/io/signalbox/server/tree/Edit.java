@@ -31,6 +31,8 @@ public abstract sealed class Edit {
     UNCHANGED,
     /** Another node is there, and stays as it is. */
     DIFFERS,
+    /** A queue may have given its name out again, so what is there is never overwritten. */
+    ANOTHER_JOB,
     /** It belongs to a live session. */
     EPHEMERAL,
     HAS_CHILDREN,
@@ -46,11 +48,19 @@ public abstract sealed class Edit {
   /**
    * The sequential counters that go with a node. Each is the least number of a next child.
    *
-   * @param isCountedByParent whether its parent's counter includes it, if that is just as given
-   * @param parentsCtime of the parent's original, by which that is told from a copy
+   * @param job null unless the node may have a sequential name, or lies under one that may
    */
-  public record Counters(long own, long parents, boolean isCountedByParent, long parentsCtime) {
-    public static final Counters NONE = new Counters(0, 0, false, 0);
+  public record Counters(long own, long parents, @Nullable Job job) {
+    public static final Counters NONE = new Counters(0, 0, null);
+  }
+
+  /** The times of a job's original, by which it is told from others of its name. */
+  public record Job(long ctime, long mtime) {
+    /** Whether the node is the original, or can be a copy from before its last change. */
+    boolean mayBe(Node node) {
+      long made = node.identity().ctime();
+      return made == ctime || (ctime < made && made < mtime);
+    }
   }
 
   private static final int CONTAINER_FLAGS = 4;
@@ -196,9 +206,6 @@ public abstract sealed class Edit {
       if (result == Result.CREATED) {
         counters.raise(path, wanted.own);
         counters.raise(Paths.parent(path), wanted.parents);
-        if (wanted.isCountedByParent) {
-          counters.discountChild(Paths.parent(path), wanted.parents, wanted.parentsCtime);
-        }
       }
       return result;
     }
@@ -211,11 +218,12 @@ public abstract sealed class Edit {
         return create(txn, operator, counters);
       }
       Result result = update(node, txn, operator);
-      if (result == Result.SET || result == Result.UNCHANGED) {
+      // Also if it differs, as a queue does that a recipe has made anew.
+      if (node.identity().owner() == 0 && result != Result.ANOTHER_JOB) {
         counters.raise(path, wanted.own);
-        if (wanted.parents > 0) {
-          counters.raise(Paths.parent(path), wanted.parents);
-        }
+      }
+      if (wanted.parents > 0) {
+        counters.raise(Paths.parent(path), wanted.parents);
       }
       return result;
     }
@@ -235,6 +243,8 @@ public abstract sealed class Edit {
               && Arrays.equals(txn.data(path, node), data);
       if (hasAcl && hasData) {
         return Result.UNCHANGED;
+      } else if (!hasData && wanted.job != null && !wanted.job.mayBe(node)) {
+        return Result.ANOTHER_JOB;
       } else if (!overwrites) {
         return Result.DIFFERS;
       }

@@ -692,25 +692,11 @@ public final class TreeTransaction extends Tree {
     }
   }
 
-  /**
-   * Moves the counter of a node that has been looked at, either way, where another change tells its
-   * watchers. The change stream hears of it only from {@link #recordShift}.
-   */
-  void shiftCounter(String path, long by) {
+  /** The same for a node that this transaction has created, which tells no watcher. */
+  void raiseNewCounter(String path, long by) {
     PathEntry entry = touched(path);
     put(entry, entry.node.with(entry.node.children().skipping(by, zxid())));
-  }
-
-  /** Call it once for each such node, with the sum of its shifts. */
-  void recordShift(String path, long by) {
-    PathEntry entry = touched(path);
-    if (by < 0 && entry.stored.exists()) {
-      // A sequential create takes an untouched counter to mean that its name is still free.
-      tables().nodes().touchCounter(entry.key, builder);
-      // It may no longer look like a node that has lost a child.
-      fanOut.takeOut(entry.stored.identity().acl());
-    }
-    if (recorder != null && by != 0) {
+    if (recorder != null) {
       recorder.counterRaised(path, by);
     }
   }

@@ -100,6 +100,21 @@ class OldStoreTest {
   }
 
   @Test
+  void aStoreThatOnlyStallsIsNotTakenForGone() throws Exception {
+    old.stop("server-1");
+    Launcher.run("backup", "--planned-move", "--dir", old.directory(), file).orThrow();
+    Launcher.run("reopen", "--dir", old.directory()).orThrow();
+    old.start("server-1");
+    Clients.create(old.connectString(), "/later");
+
+    try (LocalCluster next = LocalCluster.up(directory.resolve("new"), 1, 1)) {
+      old.pause("store-1");
+      checkRefused(move(next), "takes connections");
+      old.resume("store-1");
+    }
+  }
+
+  @Test
   void anotherStoreAtTheOldAddressProvesNothing() {
     old.kill("server-1");
     Launcher.run("backup", "--dir", old.directory(), file).orThrow();

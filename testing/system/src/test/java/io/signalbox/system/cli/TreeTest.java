@@ -132,6 +132,20 @@ class TreeTest {
   }
 
   @Test
+  void aDumpOfANodeThatIsNamedByAnIdLoadsAsItIs() throws Exception {
+    String order = "/orders/order-0004711000";
+    client.multi(List.of(Trees.create("/orders"), Trees.create(order)));
+    Path dump = directory.resolve("order.jsonl");
+    tree("dump", order, "--output", dump).orThrow();
+    client.delete(order, -1);
+
+    tree("load", dump).orThrow();
+
+    assertThat(client.exists(order, false)).isNotNull();
+    assertThat(client.exists("/orders", false).getCversion()).isEqualTo(3);
+  }
+
+  @Test
   void oddBytesSurviveADumpAndALoadAndNeverReachATerminal() throws Exception {
     client.multi(List.of(Trees.create("/odd")));
     client.create(

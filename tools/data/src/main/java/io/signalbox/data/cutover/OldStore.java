@@ -7,10 +7,13 @@ import io.signalbox.data.snapshot.BackupNote;
 import io.signalbox.data.snapshot.Inventory;
 import io.signalbox.server.recovery.TransferFailure;
 import io.signalbox.server.schema.cluster.Timeline;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** The {@link Source} of a planned move: the store from which a backup was taken. */
 public final class OldStore implements Source<RuntimeException> {
@@ -97,17 +100,25 @@ public final class OldStore implements Source<RuntimeException> {
     return ((seed * MIXER) >>> 1) & ~RANDOM_BITS;
   }
 
-  /** A server that wakes can commit a write before it gives any sign. */
+  /** A server that wakes can commit a write, or admit a session, before it gives any sign. */
   private boolean holdsJustTheItems(BlockingStore store) {
     Inventory then = new Inventory(Long.MAX_VALUE);
     Inventory now = new Inventory(Long.MAX_VALUE);
+    Set<Long> sessions = new HashSet<>();
     for (Item item : items) {
       if (item instanceof Item.Node node) {
         then.add(node);
+      } else if (item instanceof Item.Session session && session.live()) {
+        sessions.add(session.id());
       }
     }
     store.forEachNode(now::add);
-    return now.matches(then);
+    return now.matches(then)
+        && sessions.equals(
+            store.sessions().stream()
+                .filter(Item.Session::live)
+                .map(Item.Session::id)
+                .collect(Collectors.toSet()));
   }
 
   private static void requireUnused(boolean isUnused) {

@@ -4,6 +4,7 @@ import io.signalbox.data.item.Item;
 import io.signalbox.server.recovery.TransferFailure;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.nodes.Acls;
+import io.signalbox.server.schema.nodes.SequentialName;
 import io.signalbox.server.tree.Edit;
 import io.signalbox.server.tree.Edit.Result;
 import java.util.ArrayDeque;
@@ -35,14 +36,15 @@ public final class Copy {
     final Edit edit;
     final boolean mayBeReaped;
     final long nextName;
-    final long ctime;
-    long children;
+    final long originalsNextName;
+    final boolean isOfAJob;
 
-    Open(Edit edit, Item.Node node, long nextName) {
+    Open(Edit edit, Item.Node node, long nextName, boolean isOfAJob) {
       this.edit = edit;
       this.mayBeReaped = node.lifespan().isLimited();
       this.nextName = nextName;
-      this.ctime = node.ctime();
+      this.originalsNextName = Subtrees.nextName(node);
+      this.isOfAJob = isOfAJob;
     }
   }
 
@@ -76,7 +78,7 @@ public final class Copy {
    * @param nodes in {@linkplain Subtrees#ORDER order}
    * @param source what the audit logs call them
    * @param nextNames by their places, the least counters of parents that are not among the nodes,
-   *     or need more than they have there
+   *     or need another than they have there
    */
   public static void run(
       Iterator<Item.Node> nodes,
@@ -120,20 +122,22 @@ public final class Copy {
     while (!open.isEmpty() && !Subtrees.contains(open.peek().edit.path(), place)) {
       open.pop();
     }
-    long own = Math.max(Subtrees.nextName(node), nextNames.getOrDefault(place, 0L));
-    Edit.Counters counters;
+    long own = nextNames.getOrDefault(place, Subtrees.nextName(node));
+    long parents = place.equals(Paths.ROOT) ? 0 : nextNames.getOrDefault(Paths.parent(place), 0L);
+    boolean isOfAJob = false;
     Edit ifOrphaned = null;
     if (open.peek() instanceof Open parent && parent.edit.path().equals(Paths.parent(place))) {
-      boolean isCounted = parent.children++ < parent.nextName;
-      counters = new Edit.Counters(own, parent.nextName, isCounted, parent.ctime);
+      parents = parent.nextName;
+      isOfAJob = parent.isOfAJob || SequentialName.isBelow(place, parent.originalsNextName);
       ifOrphaned = parent.mayBeReaped || editor.isDry() ? parent.edit : null;
-    } else {
-      long parents = place.equals(Paths.ROOT) ? 0 : nextNames.getOrDefault(Paths.parent(place), 0L);
-      counters = new Edit.Counters(own, parents, false, 0);
     }
+    // A line that was written by hand, with no counter above it, means whatever has its path.
+    isOfAJob |= node.ctime() != 0 && SequentialName.isBelow(place, parents);
+    var counters =
+        new Edit.Counters(own, parents, isOfAJob ? new Edit.Job(node.ctime(), node.mtime()) : null);
     Edit edit =
         Edit.put(place, node.data(), node.acl(), node.lifespan(), counters, overwrites, ifOrphaned);
-    open.push(new Open(edit, node, own));
+    open.push(new Open(edit, node, own, isOfAJob));
     batch.add(edit);
     batchBytes += edit.weightBytes();
     if (batchBytes >= Editor.BATCH_BYTES || batch.size() >= editor.maxEdits()) {
@@ -165,7 +169,8 @@ public final class Copy {
   }
 
   private void flushAll() {
-    endBatch();
+    // No batch follows, so this one stays whole, and its parents' counters come out exact.
+    round.add(batch);
     endRound();
     ready.forEach(editor::submit);
     ready.clear();

@@ -150,8 +150,8 @@ public final class BackupUndo {
   /** Without an author it is a dry run. */
   public List<Result> run(@Nullable Author author, Consumer<Progress> progress) {
     decisions.clear();
-    if (author != null && isJob) {
-      note.leave(this::highestCounter);
+    if (author != null && isJob && !request.isInPlace()) {
+      note.leave(SequentialName.of(request.path()).number() + 1, 0);
       JobElsewhere.raiseItsQueue(store, request, author, clock);
     }
     List<String> paths = then.levelByLevel();
@@ -174,12 +174,6 @@ public final class BackupUndo {
         .map(Decision::result)
         .filter(it -> isAskedFor(it.path))
         .toList();
-  }
-
-  private long highestCounter() {
-    return then.nodes().values().stream()
-        .mapToLong(it -> counterOf(it, offsets.of(it.identity().czxid()), clock.millis()))
-        .reduce(isJob ? SequentialName.of(request.path()).number() + 1 : 0, Math::max);
   }
 
   private boolean isAskedFor(String path) {
@@ -230,7 +224,9 @@ public final class BackupUndo {
     }
     List<PutBack> steps = made.values().stream().flatMap(it -> it.step.stream()).toList();
     if (author != null && !steps.isEmpty()) {
-      note.leave(this::highestCounter);
+      note.leave(
+          steps.stream().mapToLong(PutBack::counter).reduce(0, Math::max),
+          Margin.over(ageAt(nowMillis)));
       Outcome outcome =
           store
               .tryToCommit(

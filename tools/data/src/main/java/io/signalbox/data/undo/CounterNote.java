@@ -6,10 +6,15 @@ import io.signalbox.data.cutover.Notes;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.cluster.Timeline;
 import java.time.InstantSource;
-import java.util.function.LongSupplier;
 
 /** Tells later restores how high an undo sets counters, which their margins need not reach. */
 final class CounterNote {
+  /**
+   * A later restore adds the note to every parent, so it has no more than this of the names that a
+   * busy queue had used before.
+   */
+  private static final long MAX_USED_NAMES = 10_000_000;
+
   private final BlockingStore store;
   private final Notes notes;
   private final InstantSource clock;
@@ -21,10 +26,17 @@ final class CounterNote {
     this.clock = clock;
   }
 
-  /** Call it before any write. It does nothing once there is a note. */
-  void leave(LongSupplier highestCounter) {
-    if (highest == 0) {
-      highest = highestCounter.getAsLong();
+  /**
+   * Call it before each write.
+   *
+   * @param counter the highest that the write sets
+   * @param margin the most of that which is skipped, and was never given out
+   */
+  void leave(long counter, long margin) {
+    long names = Math.min(counter, margin + MAX_USED_NAMES);
+    if (names > highest) {
+      // Margins grow by the second, and not every write should need a new note.
+      highest = names + names / 16;
       renew();
     }
   }

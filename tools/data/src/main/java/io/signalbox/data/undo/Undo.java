@@ -255,7 +255,7 @@ public final class Undo {
   public void run(Author operator, Notes notes, Consumer<Progress> progress) {
     Author author = new UndoNote(request.overwrites, OptionalLong.empty()).by(operator);
     CounterNote note = new CounterNote(store, notes, clock);
-    note.leave(this::highestCounter);
+    note.leave(highestCounter(), 0);
     if (isOfAJob) {
       JobElsewhere.raiseItsQueue(store, request, author, clock);
     }
@@ -274,7 +274,9 @@ public final class Undo {
     return plan.verdicts().entrySet().stream()
         .flatMap(each -> plan.step(each.getKey(), each.getValue()).stream())
         .mapToLong(PutBack::counter)
-        .reduce(isOfAJob ? SequentialName.of(request.path()).number() + 1 : 0, Math::max);
+        .reduce(
+            isOfAJob && !request.isInPlace() ? SequentialName.of(request.path()).number() + 1 : 0,
+            Math::max);
   }
 
   private Deque<Map.Entry<String, Verdict>> due() {

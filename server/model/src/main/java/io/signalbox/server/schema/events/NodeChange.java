@@ -45,10 +45,7 @@ public record NodeChange(
 
   public record Deleted(boolean wasEphemeral) implements Effect {}
 
-  /**
-   * A tool has skipped so many of the node's sequential names. If it is negative, so many of the
-   * children that the same transaction has created were counted in advance.
-   */
+  /** A tool has skipped so many of the node's sequential names. */
   public record CounterRaised(long by) implements Effect {}
 
   /** A restore has made a container or a TTL node persistent. It needs the format of 0.5. */

@@ -99,8 +99,8 @@ public record Node(
   }
 
   /**
-   * What a child's create or delete touches. Siblings add to the counts without conflict, and
-   * deletes do not disturb the sequential suffix, which is {@code created}.
+   * What a child's create or delete touches. The counts only rise, so siblings add to them without
+   * conflict, and deletes do not disturb the sequential suffix, which is {@code created}.
    *
    * @param builtIn children that have always been there
    * @param common creates, less those that are {@code reserved}

@@ -249,11 +249,6 @@ public final class Nodes {
     into.dependOn(Keyspace.through(node, Keyspace.CHILD_SUBSCRIBERS));
   }
 
-  /** Aborts those who depend on the node's {@link Aspect#SEQUENCE}, as a child's create does. */
-  public void touchCounter(Key node, TransactionBuilder into) {
-    into.add(new Mutation.Add(node.withLastByte(CHILDREN_CREATED), 0));
-  }
-
   /** A node's first key, which stands for it. The others differ from it in their last byte. */
   public static Key key(String path) {
     return Keyspace.node(path, IDENTITY);
