@@ -10,4 +10,6 @@
 
 **The fix.** A crowd's newest calls get `OPERATIONTIMEOUT` in their turn, and only their xids are kept: see [the decision](../../decisions/capacity/the-order-of-a-loops-work.md). `signalbox_requests_refused_total` counts them.
 
-**Test.** `TakingTurnsTest.aCrowdThatFillsTheRoomForCallsHasItsNewestRefusedInTheirTurn`.
+**What failed.** At first it did not matter what had filled the memory. `GreedyClientsTest` then showed honest pipelines being refused beside a flood of unfinished frames. Calls must now be most of it.
+
+**Tests.** `AccountTest.callsAreRefusedOnlyIfCallsHaveFilledThePool`, and `TakingTurnsTest.aCrowdThatFillsTheRoomForCallsHasItsNewestRefusedInTheirTurn`.

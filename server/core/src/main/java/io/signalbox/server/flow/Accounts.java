@@ -63,6 +63,7 @@ public final class Accounts {
   private Map<Holding, Long> sentAtLastTick = Map.of();
   private long heldBytes;
   private long unfinishedBytes;
+  private long callBytes;
   private long grantedBytes;
   private long sharedBytes;
   private boolean isEvicting;
@@ -112,9 +113,13 @@ public final class Accounts {
     return heldBytes < limitBytes / 2;
   }
 
-  /** The pool is nearly full, and these are a usual part of it. */
+  /**
+   * The pool is nearly full, mostly of calls, and these are a usual part of it. Room that others
+   * take by not sending or not reading is won back from them.
+   */
   boolean crowdsOut(long waitingBytes) {
     return heldBytes > limitBytes - limitBytes / 8
+        && callBytes > (heldBytes - sharedBytes) / 2
         && waitingBytes >= (heldBytes - sharedBytes) / (2L * holders.size() + 1)
         && waitingBytes < limitBytes / GREEDY_DIVISOR;
   }
@@ -144,6 +149,10 @@ public final class Accounts {
   /** Its connection is closed at once, but to discard a flood of them slows the loop too. */
   public void noteOversizedHandshake() {
     scheduler.noteHeldBack();
+  }
+
+  void noteCalls(long addedBytes) {
+    callBytes += addedBytes;
   }
 
   void noteUnfinished(long addedBytes) {

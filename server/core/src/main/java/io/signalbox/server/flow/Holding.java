@@ -38,6 +38,7 @@ final class Holding {
   private final long[] due = new long[AdaptiveWindow.COUNT];
 
   private long unfinishedBytes;
+  private long callBytes;
   private long incomingBytes;
   private long outgoingBytes;
   private long unsentBytes;
@@ -61,6 +62,8 @@ final class Holding {
   void hold(long unfinished, long waiting, long queued, long unsent) {
     accounts.noteUnfinished(unfinished - unfinishedBytes);
     unfinishedBytes = unfinished;
+    accounts.noteCalls(inGrains(waiting) - callBytes);
+    callBytes = inGrains(waiting);
     long incoming = inGrains(unfinished + waiting);
     long outgoing = inGrains(queued + unsent);
     if (incoming < incomingBytes || outgoing < outgoingBytes || !holdsAny()) {
@@ -161,6 +164,7 @@ final class Holding {
 
   void close() {
     accounts.noteUnfinished(-unfinishedBytes);
+    accounts.noteCalls(-callBytes);
     accounts.stopAwaiting(this);
     charge();
     if (ordinary != null && ordinary.isWanted()) {

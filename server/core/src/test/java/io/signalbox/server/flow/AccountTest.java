@@ -54,6 +54,18 @@ class AccountTest {
     assertThat(scheduler.timesHeldBack()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void callsAreRefusedOnlyIfCallsHaveFilledThePool(boolean areCalls) {
+    for (Account account : writers(1000)) {
+      account.hold(areCalls ? 0 : MEGABYTE, areCalls ? MEGABYTE : 0, 0, 0);
+    }
+    Account pipeline = writers(1).getFirst();
+    pipeline.hold(0, MEGABYTE, 0, 0);
+
+    assertThat(pipeline.isCrowdedOut(MEGABYTE)).isEqualTo(areCalls);
+  }
+
   @Test
   void theRoomSettlesWhereTheStoreKeepsTheTarget() {
     latency = Duration.ZERO;
