@@ -105,6 +105,33 @@ class DoubtfulWatchListTest extends MovingWatcher {
         .containsSubsequence("DATA_CHANGED " + PATHS.getFirst(), "reply " + read);
   }
 
+  @Test
+  void soDoesOneWhoseLoginWaitsBehindAWriteOnceTheListIsOverdue() {
+    writer.must(Client.setAcl("/b", AclTest.ANN_ALL));
+    watcher.must(AclTest.AS_ANN, Client.addWatch("/b", false), Client.addWatch("/open", false));
+    watcher.cut();
+    watcher.connect(2);
+    Op list = watcher.setPersistentWatches(List.of("/b", "/open"), NONE);
+    writer.must(AclTest.AS_ANN, create("/open", PERSISTENT));
+    watcher.pinging = false;
+    for (int second = 0; second < 12; second++) {
+      watcher.send(exists("/", false));
+      rig.runFor(ofMillis(1000));
+    }
+
+    var hold = rig.store.holdNext(Rig.writesFor(watcher));
+    int write = watcher.send(create("/new", PERSISTENT));
+    rig.await(hold::hasCaught);
+    watcher.send(AclTest.AS_ANN);
+    rig.runFor(ofMillis(50));
+    writer.must(set("/b", "v"));
+    hold.release();
+    watcher.reply(write);
+    watcher.must(list, exists("/", false));
+
+    assertThat(watcher.transcript()).containsSubsequence("DATA_CHANGED /b", "reply " + write);
+  }
+
   /** The path for which its first piece had no room is that of a watch which it has set again. */
   @Test
   void soDoesOneWhoseRequestAheadOfItsListHasSetAWatchAgain() {

@@ -13,6 +13,9 @@ public interface CallHandler {
   /** Whether its client may yet list a watch of an earlier connection, and events wait for that. */
   boolean awaitsList();
 
+  /** The same, even if events no longer wait. */
+  boolean mayYetList();
+
   /** One that shows this connection attached, and every write that it has answered. */
   long version();
 }

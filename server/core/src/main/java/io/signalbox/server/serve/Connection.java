@@ -195,13 +195,19 @@ public abstract class Connection extends CallTimer
       if (limiter() instanceof Limiter limiter) {
         limiter.noteFrame(bytes, offset, length);
       }
-      if (opCode == OpCode.AUTH && traits.mayLogInLate() && lacksLogin() && !hasJustOneCall()) {
+      if (opCode == OpCode.AUTH && takesLoginsAhead() && !hasJustOneCall()) {
         Call.decode(ByteBuffer.wrap(bytes, offset, length).slice())
             .map(Call::request)
             .filter(Request.Auth.class::isInstance)
             .ifPresent(auth -> foresee((Request.Auth) auth));
       }
     }
+  }
+
+  /** Otherwise a call ahead of one is refused, or an event withheld that its list brings late. */
+  private boolean takesLoginsAhead() {
+    return traits.mayLogInLate()
+        && (lacksLogin() || (handler == null ? !lease().isOfNewSession() : handler.mayYetList()));
   }
 
   @Override

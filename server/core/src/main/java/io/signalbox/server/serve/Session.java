@@ -147,6 +147,11 @@ public final class Session extends StepQueue implements CallHandler {
   }
 
   @Override
+  public boolean mayYetList() {
+    return watcher.mayYetList();
+  }
+
+  @Override
   public void advance() {
     if (!connection.isGateOpen() && holdsEveryCall()) {
       return;

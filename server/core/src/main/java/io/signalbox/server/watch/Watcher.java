@@ -316,6 +316,11 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
     return identity.lastZxidSeen() > 0 && (isRestoring() || watches.hasUnlisted());
   }
 
+  /** The same, even if its watches are presumed held, so that events no longer wait. */
+  public boolean mayYetList() {
+    return awaitsList() || watches.hasDoubtful();
+  }
+
   /** Whether a reply would keep its next connection from repeating a persistent watch's events. */
   public boolean hasEventsAfterLastReply() {
     return garbage.retention.lastEventZxid() > watches.knownZxid();
