@@ -8,16 +8,16 @@ If you are new here, begin with [the twenty to read first](read-first.md).
 | Area | What it covers | Decisions | Bugs |
 |---|---|---|---|
 | architecture | The goals, the store contract, the keys and the modules | [12](#decisions-architecture) |  |
-| store | Raft, replication, disks and FoundationDB | [30](#decisions-store) | [61](#bugs-store) |
-| requests | The read and write paths, contention and their speed | [32](#decisions-requests) | [15](#bugs-requests) |
+| store | Raft, replication, disks and FoundationDB | [30](#decisions-store) | [62](#bugs-store) |
+| requests | The read and write paths, contention and their speed | [32](#decisions-requests) | [16](#bugs-requests) |
 | sessions | Handshakes, heartbeats, expiry, ephemerals and locks | [28](#decisions-sessions) | [61](#bugs-sessions) |
-| watches | Subscriptions, events and catching up after a reconnect | [25](#decisions-watches) | [51](#bugs-watches) |
+| watches | Subscriptions, events and catching up after a reconnect | [25](#decisions-watches) | [52](#bugs-watches) |
 | clients | The wire protocol and the client libraries | [7](#decisions-clients) | [26](#bugs-clients) |
 | capacity | Overload, memory, quotas and a full store | [17](#decisions-capacity) | [36](#bugs-capacity) |
 | security | ACLs, authentication, TLS and the audit log | [8](#decisions-security) | [13](#bugs-security) |
-| recovery | Backup, restore, the archive and the standby | [17](#decisions-recovery) | [57](#bugs-recovery) |
+| recovery | Backup, restore, the archive and the standby | [17](#decisions-recovery) | [59](#bugs-recovery) |
 | migration | Import, export and planned moves | [7](#decisions-migration) | [29](#bugs-migration) |
-| operations | Installing, upgrading, monitoring and the commands | [27](#decisions-operations) | [26](#bugs-operations) |
+| operations | Installing, upgrading, monitoring and the commands | [27](#decisions-operations) | [35](#bugs-operations) |
 | testing | The simulator, the checkers and the benchmark | [27](#decisions-testing) | [8](#bugs-testing) |
 
 The [measurements](#measurements) and the [experiments](#experiments) are not divided by area.
@@ -364,6 +364,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [Damage to a log was found only at the next start](bugs/store/bug-logs-were-never-scrubbed.md)
 - 2027-01-10 [FoundationDB refused counts and multis within the limits](bugs/store/bug-foundationdb-refused-counts-and-multis-within-the-limits.md)
 - 2027-01-10 [One hung file harmed the whole store, or ended its node](bugs/store/bug-one-hung-file-harmed-the-whole-store.md)
+- 2027-01-10 [Slow storage was taken for a queue](bugs/store/bug-slow-storage-was-taken-for-a-queue.md)
 
 ## Bugs: requests
 
@@ -381,6 +382,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [A dead shard held up bystanders](bugs/requests/bug-a-dead-shard-held-up-bystanders.md)
 - 2027-01-10 [A container went together with its last child](bugs/requests/bug-a-container-went-with-its-last-child.md)
 - 2027-01-10 [A recursive remove got NOTEMPTY for a subtree that nobody touched](bugs/requests/bug-a-quiet-subtree-was-called-not-empty.md)
+- 2027-01-10 [A slow store, or a library's exception, could stop a server](bugs/requests/bug-a-slow-store-or-a-library-could-stop-a-server.md)
 - 2027-01-10 [A write took effect behind one that had thrown](bugs/requests/bug-a-write-landed-behind-one-that-threw.md)
 
 ## Bugs: sessions
@@ -495,6 +497,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [Time passed for a receipt of events](bugs/watches/bug-time-passed-for-a-receipt.md) · replaced in part by [A listener of a fast stream expired at its next reconnect](bugs/watches/bug-a-fast-listener-expired.md)
 - 2027-01-09 [Whole lists of watches were doubted](bugs/watches/bug-whole-lists-were-doubted.md)
 - 2027-01-10 [A listener that was seconds behind was never served](bugs/watches/bug-a-listener-that-was-behind-was-never-served.md)
+- 2027-01-10 [A login that waited behind a write let an event come after later replies](bugs/watches/bug-a-waiting-login-let-an-event-come-late.md)
 - 2027-01-10 [A lost rack under recursive watches stopped every server](bugs/watches/bug-a-rack-under-recursive-watches-stopped-every-server.md)
 - 2027-01-10 [A replay held back the shared feed](bugs/watches/bug-a-replay-held-back-the-shared-feed.md)
 - 2027-01-10 [A watch that was set again made a piece of a list look like its last](bugs/watches/bug-a-watch-set-again-ended-a-list.md)
@@ -638,9 +641,11 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [Versions of lost history were given out again](bugs/recovery/bug-lost-versions-came-again.md)
 - 2027-01-09 [`force-rejoin` set zxids and names back, and nobody noticed](bugs/recovery/bug-force-rejoin-set-zxids-back.md) · replaced in part by [Each kind of loss had its own margin of names](bugs/recovery/bug-each-loss-had-its-own-margin.md)
 - 2027-01-10 [A paused import or standby missed that its store had lost writes](bugs/recovery/bug-a-paused-command-missed-that-its-store-lost-writes.md)
+- 2027-01-10 [A planned move took a stalled store for gone](bugs/recovery/bug-a-move-took-a-stalled-store-for-gone.md)
 - 2027-01-10 [A restore set names below those of a subtree's restore](bugs/recovery/bug-a-restore-fell-below-a-subtrees-restore.md)
 - 2027-01-10 [A slow clock made a restore's margin negative](bugs/recovery/bug-a-slow-clock-made-the-margin-negative.md)
 - 2027-01-10 [A stopped primary's backup shut out its successor's](bugs/recovery/bug-a-stopped-primarys-backup-shut-out-its-successors.md)
+- 2027-01-10 [A subtree's note used up every counter](bugs/recovery/bug-a-subtrees-note-used-up-every-counter.md)
 - 2027-01-10 [A subtree's restore set names back, and left children out](bugs/recovery/bug-a-subtrees-restore-set-names-back-and-left-children-out.md)
 - 2027-01-10 [Backups in S3 stalled, passed over settings, and left files](bugs/recovery/bug-s3-stalled-and-passed-over-its-settings.md)
 - 2027-01-10 [`force-rejoin` kept old sessions' places in queues](bugs/recovery/bug-force-rejoin-kept-old-places-in-queues.md)
@@ -692,19 +697,28 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [The console said what it did not know](bugs/operations/bug-the-console-said-what-it-did-not-know.md)
 - 2027-01-09 [The guides could neither empty a full store nor go back to 0.3](bugs/operations/bug-two-ways-out-did-not-work.md)
 - 2027-01-09 [`config` passed two values as one](bugs/operations/bug-config-passed-two-values-as-one.md)
+- 2027-01-10 [A blackhole route looked like a dead node](bugs/operations/bug-a-blackhole-route-looked-like-a-dead-node.md)
 - 2027-01-10 [A combined node ran out of direct memory](bugs/operations/bug-a-combined-node-ran-out-of-direct-memory.md)
+- 2027-01-10 [A copy lowered a cversion](bugs/operations/bug-a-copy-lowered-a-cversion.md)
 - 2027-01-10 [A limit held calls back unseen](bugs/operations/bug-a-limit-held-calls-back-unseen.md)
+- 2027-01-10 [A load refused its own dump, and missed a priority queue](bugs/operations/bug-a-load-misjudged-numbered-names.md)
 - 2027-01-10 [A pod's hook ran out of memory, and the store stopped](bugs/operations/bug-a-pods-hook-ran-out-of-memory.md)
 - 2027-01-10 [A pod's hook took doubt for an uninstall](bugs/operations/bug-a-pods-hook-took-doubt-for-an-uninstall.md)
 - 2027-01-10 [A removal deleted nodes that were made anew, and an overwrite was half made](bugs/operations/bug-a-removal-deleted-a-node-that-was-made-anew.md)
 - 2027-01-10 [A roll behind a balancer expired live clients](bugs/operations/bug-a-roll-behind-a-balancer-expired-live-clients.md)
+- 2027-01-10 [An overwrite replaced the jobs of a queue that was made anew](bugs/operations/bug-an-overwrite-replaced-other-jobs.md)
 - 2027-01-10 [Copies guessed their counters, and set them last](bugs/operations/bug-copies-guessed-their-counters.md)
+- 2027-01-10 [Deleting the namespace never ended](bugs/operations/bug-deleting-the-namespace-never-ended.md)
 - 2027-01-10 [No alert fired when no server pod ran](bugs/operations/bug-no-alert-fired-when-no-server-pod-ran.md)
 - 2027-01-10 [Servers never found store nodes that had all moved](bugs/operations/bug-servers-never-found-store-nodes-that-moved-together.md)
 - 2027-01-10 [The chart's address led to a lost machine](bugs/operations/bug-the-charts-address-led-to-a-lost-machine.md)
+- 2027-01-10 [The chart's names cut off Go clients at each update](bugs/operations/bug-the-charts-names-cut-off-go-clients.md)
 - 2027-01-10 [The documented way to turn off the slow log stopped the server](bugs/operations/bug-turning-off-the-slow-log-stopped-the-server.md)
 - 2027-01-10 [Three commands gave wrong answers, and exited with 0](bugs/operations/bug-commands-that-were-wrong-and-succeeded.md)
+- 2027-01-10 [`may-stop` counted on a combined node that was draining](bugs/operations/bug-may-stop-counted-on-a-draining-combined-node.md)
 - 2027-01-10 [`may-stop` said yes without evidence](bugs/operations/bug-may-stop-said-yes-without-evidence.md)
+- 2027-01-10 [`roll` refused to upgrade servers beside a store of one node](bugs/operations/bug-roll-refused-servers-beside-one-store-node.md)
+- 2027-01-10 [`roll` restarted combined nodes beside a missing server](bugs/operations/bug-roll-restarted-combined-nodes-beside-a-missing-server.md)
 
 ## Bugs: testing
 
