@@ -16,3 +16,16 @@ It first follows the order log to its end, since a copy needs every section from
 **Cost.** A copy of what is left. The first partition must fit beside the old files, in about 80 MB.
 
 **Test.** `FullStoreTest.orOnceWhatIsLeftFitsOnIt`.
+
+## A disk smaller than the reserve still stayed out
+
+**Found by** a model, testing the fix with real processes and a disk of 330 MB.
+
+**Cause.** "Would fit" went by the node's capacity, from which the whole reserve of 512 MB is taken. Below about 550 MB even an empty store did not fit.
+
+**Fix.** What is left also fits if it is well under what the node's checkpoints could take before it is exhausted. The capacity that it tells its peers is the same as before.
+
+**Test.** `FullStoreTest.evenIfThatDiskIsSmallerThanTheReserve`.
+
+**Still open,** and found by a first form of that test. Sections stay in the log until the node has applied some seconds past them. If those seconds' writes alone fill its disk, it can neither trim nor go on, though its data are no larger than its peers'.
+A copy would free that log. We had no time to test so wide a reason to copy. `FullStoreTest.aNodeWhoseDiskWasFilledByAFewSecondsOfOverwritesCatchesUpAfterThem` is expected to fail.

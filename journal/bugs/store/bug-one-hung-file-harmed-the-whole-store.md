@@ -39,9 +39,28 @@ Peers are only told that nothing of it is durable, which keeps their own `may-st
 
 **What failed.** At first a log waited for a hung deletion after as little as 8 MB in a small store. It then kept more in the heap than it saved on the disk, which `FallingBehindTest` showed.
 
-**Cost.** A checkpoint or a copy that is far slower than the overwrites begins again and again, where it used to end by making the store refuse writes. After two such checkpoints in a row `status` names the node. No test has a partition large enough to need the unpaced try.
+**Cost.** A checkpoint that is far slower than the overwrites begins again and again, where it used to end by making the store refuse writes. After two such checkpoints in a row `status` names the node. No test has a partition large enough to need the unpaced try.
 A node that restarts after its log was trimmed past its own checkpoints copies its partitions.
 
 **What is left.** If a second node stops while one writes no checkpoints, the order log fills and writes end. That is two failures, and `status` has said beforehand that the store cannot survive one more.
 
 **Tests.** `HungNodeTest` hangs each kind of file and each thread. `EarlySectionsTest`, three more cases of `WriteAheadLogTest`, and the fault `HUNG_FILE`.
+
+## The fix kept a slow copy from ever ending
+
+**Found by** a model, testing the fix with real processes. A wiped node with syncs of 400 ms copied a partition of 38 MB, which was overwritten at 20 MB a second. Each try was given up, the other copies and all checkpoints waited, and after 184 s its disk held 2.6 GB. In 0.6 it was ready after 106 s, because the store refused writes meanwhile.
+
+**Cause.** A copy's second try differed in nothing from its first, and nothing slowed the writers. A copy also synced after every megabyte, however slow a sync was.
+
+**Fix.**
+
+- After a copy has been given up for want of memory, what the next try keeps counts against the mark, as in 0.6. It is given up only at 85% of the memory that the data leave, which is past the mark. The donor has the same rule, since its old versions can fill it first.
+- A try that has once waited 5 s for a piece loses that right, so a hung file still stays its node's trouble (`CopyProgress`).
+- A copy syncs in the same growing steps as a checkpoint (`SyncSteps`), and one that was given up asks for no more pieces.
+- A node that has given up two tries in a row is named by `status`, and trims its log by a majority's checkpoints.
+
+**Not chosen.** Larger steps alone would only have moved the limit. To count a try again whenever a piece comes would let a trickling link make the store refuse writes on and off. Neither was built.
+
+**Cost.** The store can refuse writes during such a retry, and for 5 s if the retry hangs. Each donor and the node itself may have to give up one try first. A copy that stands still in every try still ends only when the writes slacken.
+
+**Tests.** `HungNodeTest.aCopyThatIsSlowerThanTheWritesEndsAllTheSame` and `aSecondTryAtACopyThatHangsDoesNotFillTheStoreEither`. No test covers the steps of a copy's syncs, or the trimming after two tries.

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Past a high-water mark the store refuses what grows, and goes on with everything else. */
 class FullStoreTest {
@@ -206,8 +207,37 @@ class FullStoreTest {
   @ParameterizedTest
   @CsvSource({"0, false", "0, true", "60, false"})
   void orOnceWhatIsLeftFitsOnIt(int kept, boolean restarts) {
+    Story story = overfillOneDiskAndDelete(20, kept, restarts);
+    overwrite(story, 1000);
+
+    checkThatItStandsIn(story);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void evenIfThatDiskIsSmallerThanTheReserve(boolean restarts) {
+    Story story = overfillOneDiskAndDelete(7, 5, restarts);
+    overwrite(story, 100);
+    story.letPass(20_000);
+
+    checkThatItStandsIn(story);
+  }
+
+  /** Sections stay in the log until the node has applied some seconds more than them. */
+  @Test
+  @ExpectedToFail(
+      value = "It copies only to be rid of deleted data, and not of a log that it cannot trim",
+      withExceptions = AssertionError.class)
+  void aNodeWhoseDiskWasFilledByAFewSecondsOfOverwritesCatchesUpAfterThem() {
+    Story story = overfillOneDiskAndDelete(7, 5, true);
+    overwrite(story, 1000);
+
+    checkThatItStandsIn(story);
+  }
+
+  private static Story overfillOneDiskAndDelete(int megabytes, int kept, boolean restarts) {
     Story story = new Story(3, SCALED);
-    story.cluster.disks[2].setCapacityBytes(20 << 20);
+    story.cluster.disks[2].setCapacityBytes((long) megabytes << 20);
     for (int i = 0; i < 300; i++) {
       assertThat(story.commit(set(i))).isInstanceOf(Outcome.Committed.class);
       story.letPass(50);
@@ -223,8 +253,10 @@ class FullStoreTest {
     for (int i = kept; i < 300; i++) {
       story.commit(Transaction.blind(List.of(new Mutation.Clear(bigKey(i)))).asEssential());
     }
-    overwrite(story, 1000);
+    return story;
+  }
 
+  private static void checkThatItStandsIn(Story story) {
     story.awaitCaughtUp();
     story.cluster.losePower(0);
     story.letPass(2000);

@@ -8,10 +8,12 @@ import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.runtime.Stalled;
+import io.signalbox.store.protocol.Report;
 import io.signalbox.store.protocol.StoreTuning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +38,7 @@ class HungNodeTest {
   private final int node = (story.leader() + 1) % 3;
   private final int peer = (node + 1) % 3;
   private int overwritten;
+  private Duration pieceTime = Duration.ZERO;
 
   @ParameterizedTest
   @ValueSource(
@@ -164,6 +167,78 @@ class HungNodeTest {
 
     assertThat(cluster.takenBytes(peer)).isLessThan(MARK_BYTES * 10L / 7);
     assertThat(cluster.takenBytes((peer + 1) % 3)).isLessThan(MARK_BYTES * 10L / 7);
+  }
+
+  /** With one busy key its writes fill the node's memory, and with many they fill the donor's. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, KEYS})
+  void aCopyThatIsSlowerThanTheWritesEndsAllTheSame(int busyKeys) {
+    overwriteFor(Duration.ofSeconds(15));
+    startEmptyWithPiecesThatTake(Duration.ofSeconds(3));
+
+    for (int second = 0; !hasAllPartitions(); second++) {
+      assertThat(second).isLessThan(500);
+      for (int i = 0; i < 40; i++) {
+        story.commit(set(overwritten++ % busyKeys));
+        story.letPass(24);
+      }
+      for (int each = 0; each < 3; each++) {
+        assertThat(cluster.takenBytes(each)).isLessThan(MARK_BYTES * 10L / 7);
+      }
+    }
+
+    pieceTime = Duration.ZERO;
+    story.letPass(8000);
+    checkRecovery();
+  }
+
+  @Test
+  void aSecondTryAtACopyThatHangsDoesNotFillTheStoreEither() {
+    overwriteFor(Duration.ofSeconds(15));
+    startEmptyWithPiecesThatTake(Duration.ofSeconds(3));
+    while (story.commit(set(0)) != Outcome.Aborted.FULL) {
+      assertThat(overwritten++).isLessThan(20_000);
+      story.letPass(24);
+    }
+
+    pieceTime = Duration.ZERO;
+    cluster.loops(node).get("store-checkpoints").stall(HANG.plusSeconds(8));
+    story.letPass(8000);
+
+    overwriteFor(HANG);
+    assertThat(cluster.takenBytes(node)).isLessThan(MARK_BYTES * 10L / 7);
+    checkRecovery();
+  }
+
+  private void startEmptyWithPiecesThatTake(Duration time) {
+    cluster.losePower(node);
+    cluster.wipe(node);
+    cluster.start(node);
+    pieceTime = time;
+    SimulatedDisk disk = cluster.disks[node];
+    long[] copiedBytes = {0};
+    cluster
+        .process(node)
+        .afterEachStep(
+            loop -> {
+              var files = cluster.loops(node).get("store-checkpoints");
+              if (loop == files && pieceTime.isPositive()) {
+                long before = copiedBytes[0];
+                copiedBytes[0] =
+                    disk.list().stream()
+                        .filter(it -> it.startsWith("partition"))
+                        .mapToLong(disk::writtenBytes)
+                        .sum();
+                files.stall(copiedBytes[0] > before ? pieceTime : Duration.ZERO);
+              }
+            });
+    overwriteFor(Duration.ofSeconds(3));
+  }
+
+  private boolean hasAllPartitions() {
+    var data = story.view().data(node);
+    return IntStream.range(0, story.view().layout().partitions())
+        .allMatch(it -> data.roundOf(it) != Report.Data.ABSENT);
   }
 
   private void hangInACheckpoint() {

@@ -50,10 +50,14 @@ public record Capacities(Map<Integer, Message.Capacity> byNode) {
         .orElse(0);
   }
 
-  /** Whether a node would be well under its mark, were its partitions as these others have them. */
-  boolean wouldHaveRoom(Layout layout, int node, IntPredicate isWitness) {
+  /**
+   * Whether a node would be well under its mark, or else under so many bytes, were its partitions
+   * as these others have them.
+   */
+  boolean wouldHaveRoom(Layout layout, int node, long roomBytes, IntPredicate isWitness) {
     return byNode.get(node) instanceof Message.Capacity own
-        && shareByWitnesses(layout, node, isWitness) < MOST_FILL_BY_HEARSAY * own.dataBytes();
+        && shareByWitnesses(layout, node, isWitness)
+            < MOST_FILL_BY_HEARSAY * Math.max(roomBytes, own.dataBytes());
   }
 
   /** How much more a node that has told its capacity holds than it would then. */

@@ -148,15 +148,17 @@ public record GossipView(
     if (!data(node).memoryIsFull() || (hasStuckDisk(node) && isBehind(node))) {
       return false;
     }
-    return isCurrent(node) || !capacities.wouldHaveRoom(layout, node, this::isWitness);
+    return isCurrent(node) || !capacities.wouldHaveRoom(layout, node, 0, this::isWitness);
   }
 
   /**
    * How much less a node would hold with its partitions as the others have them, if it would have
    * room for those, and otherwise zero.
+   *
+   * @param roomBytes what it could hold, if that is more than the capacity that it has told
    */
-  public long bytesThatCopiesWouldFree(int node) {
-    return capacities.wouldHaveRoom(layout, node, this::isWitness)
+  public long bytesThatCopiesWouldFree(int node, long roomBytes) {
+    return capacities.wouldHaveRoom(layout, node, roomBytes, this::isWitness)
         ? capacities.bytesAboveOthers(layout, node, this::isWitness)
         : 0;
   }

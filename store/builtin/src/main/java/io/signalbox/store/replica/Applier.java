@@ -250,7 +250,8 @@ final class Applier {
     // It has no room to log the deletes, but each copy takes the place of a larger checkpoint.
     if (!loading
         && room.isExhausted()
-        && view.bytesThatCopiesWouldFree(context.self()) >= room.worthFreeingBytes()) {
+        && view.bytesThatCopiesWouldFree(context.self(), room.mostDataBytes())
+            >= room.worthFreeingBytes()) {
       copyWhereBehind(_ -> true, view, "its disk is full of what has been deleted");
     }
     if (!loading && applied.round() >= view.requiredRound()) {

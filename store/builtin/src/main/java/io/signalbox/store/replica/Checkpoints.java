@@ -12,7 +12,6 @@ import io.signalbox.store.protocol.GossipView;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.NodeContext;
 import io.signalbox.store.protocol.Position;
-import io.signalbox.store.protocol.StoreTuning;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
@@ -33,8 +32,6 @@ import org.slf4j.LoggerFactory;
 final class Checkpoints {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
 
-  private static final long MAX_BYTES_FOR_A_SYNC = 16 << 20;
-
   /**
    * With no peer to copy from for this long, the node's own older checkpoint is the best there is.
    */
@@ -50,6 +47,7 @@ final class Checkpoints {
   private final Forfeits forfeits;
   private final Scrubber scrubber;
   private final CheckpointSchedule schedule;
+  private final SyncSteps syncSteps;
 
   /** Belongs to the files' loop. */
   private final SpareFile spare;
@@ -68,8 +66,8 @@ final class Checkpoints {
   /** How many checkpoints in a row have been given up. Other loops read it. */
   private volatile int failures;
 
-  /** Of the files' loop: how long its last sync took that had next to nothing to write. */
-  private long bareSyncMillis;
+  /** The same for copies, if that was for want of memory. */
+  private volatile int copyFailures;
 
   Checkpoints(
       NodeContext context,
@@ -89,6 +87,7 @@ final class Checkpoints {
     this.applier = applier;
     this.room = room;
     this.forfeits = forfeits;
+    this.syncSteps = new SyncSteps(files);
     this.scrubber = new Scrubber(context, files);
     this.spare = new SpareFile(context.disk(), "checkpoint", context.random().nextLong());
     this.schedule = new CheckpointSchedule(context, log, sections, shards, applier, room);
@@ -103,6 +102,9 @@ final class Checkpoints {
     if (room.keepsTooMuch()) {
       freeMemory();
     }
+    if (copy.isEmpty() && missing().findAny().isEmpty()) {
+      copyFailures = 0;
+    }
     schedule.tick(newView, () -> stale().findAny().isEmpty());
     boolean couldReload = missing().anyMatch(this::hasUsableFile);
     ticksWithoutDonor = couldReload && copy.isEmpty() ? ticksWithoutDonor + 1 : 0;
@@ -113,13 +115,22 @@ final class Checkpoints {
     copy.ifPresent(it -> it.onPiece(piece));
   }
 
-  /** Whether a checkpoint has had to be given up even at full speed. Any loop may ask. */
+  /** Whether the second try at a checkpoint or a copy has been given up too. Any loop may ask. */
   boolean isTooSlow() {
-    return failures > 1;
+    return failures > 1 || copyFailures > 1;
+  }
+
+  /** See {@link CopyProgress}. */
+  boolean mayHoldBackWriters() {
+    return copy.filter(PartitionCopy::mayHoldBackWriters).isPresent();
   }
 
   private void freeMemory() {
     if (shards.missedBytes() > shards.pinnedBytes()) {
+      if (copy.filter(PartitionCopy::callOff).isPresent()) {
+        int count = copyFailures + 1;
+        copyFailures = count;
+      }
       applier.giveUpCopy();
     } else {
       shards.giveUpOldestReader();
@@ -269,6 +280,8 @@ final class Checkpoints {
                 donors.get(context.random().nextInt(donors.size())),
                 Math.max(applier.handedOn().round(), forfeits.firstSafeRound(partition)),
                 copyPatience,
+                new CopyProgress(copyFailures > 0),
+                syncSteps,
                 result -> onCopied(partition, result)));
     applier.advance();
   }
@@ -281,6 +294,7 @@ final class Checkpoints {
       if (result.isPresent()) {
         localPartitions.setLoaded(partition, result.get().position().round());
         shards.install(partition);
+        copyFailures = 0;
       } else {
         localPartitions.set(partition, LocalPartitions.State.MISSING);
         shards.drop(partition);
@@ -330,7 +344,7 @@ final class Checkpoints {
                     if (block.hasRemaining()) {
                       files.schedule(
                           restAfter(block), () -> writeNextBlock(partition, source, tempFile));
-                      tempFile.add(block, bytesForASync());
+                      syncSteps.add(tempFile, block);
                     } else {
                       publish(partition, source, tempFile);
                     }
@@ -360,18 +374,9 @@ final class Checkpoints {
             });
   }
 
-  /** So that slow syncs alone do not keep a checkpoint far from its pace. */
-  private long bytesForASync() {
-    return Math.min(
-        MAX_BYTES_FOR_A_SYNC, bareSyncMillis * StoreTuning.MIN_CHECKPOINT_BYTES_PER_SECOND / 1000);
-  }
-
   private void publish(int partition, PartitionFile source, BlockFile.TempFile tempFile) {
     long bytes = tempFile.size();
-    tempFile.finish();
-    long finishedNanos = files.nowNanos();
-    tempFile.publish();
-    bareSyncMillis = Duration.ofNanos(files.nowNanos() - finishedNanos).toMillis();
+    syncSteps.finishAndPublish(tempFile);
     shards.loopOf(partition).execute(source::onSaved);
     context
         .loop()

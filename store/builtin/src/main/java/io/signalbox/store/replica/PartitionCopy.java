@@ -31,12 +31,15 @@ final class PartitionCopy {
   private final int donor;
   private final long leastRound;
   private final Timeout patience;
+  private final CopyProgress progress;
+  private final SyncSteps syncSteps;
   private final Consumer<Optional<Copied>> done;
   private final long id;
 
   private int piece;
   private int silentTicks;
   private boolean asking;
+  private boolean isCalledOff;
   private Position position = Position.START;
 
   /** Belongs to the files' loop. */
@@ -53,6 +56,8 @@ final class PartitionCopy {
       int donor,
       long leastRound,
       Timeout patience,
+      CopyProgress progress,
+      SyncSteps syncSteps,
       Consumer<Optional<Copied>> done) {
     this.context = context;
     this.files = files;
@@ -61,6 +66,8 @@ final class PartitionCopy {
     this.donor = donor;
     this.leastRound = leastRound;
     this.patience = patience;
+    this.progress = progress;
+    this.syncSteps = syncSteps;
     this.done = done;
     this.id = context.random().nextLong();
     ask();
@@ -73,7 +80,19 @@ final class PartitionCopy {
     return new Timeout(PATIENCE_TICKS, MAX_PATIENCE_TICKS);
   }
 
+  /** Has it end before it asks for another piece, and tells whether that is news. */
+  boolean callOff() {
+    boolean wasCalledOff = isCalledOff;
+    isCalledOff = true;
+    return !wasCalledOff;
+  }
+
+  boolean mayHoldBackWriters() {
+    return !isCalledOff && progress.mayHoldBackWriters();
+  }
+
   void tick(GossipView view) {
+    progress.tick();
     if (!asking) {
       return;
     }
@@ -87,12 +106,7 @@ final class PartitionCopy {
       if (isLate || view.isSilent(donor)) {
         patience.onExpired();
       }
-      asking = false;
-      files.execute(
-          () -> {
-            draft.ifPresent(BlockFile.TempFile::discard);
-            context.loop().execute(() -> done.accept(Optional.empty()));
-          });
+      abandon();
     } else if (piece == 0 || silentTicks % RETRY_TICKS == 0) {
       ask();
     }
@@ -103,6 +117,8 @@ final class PartitionCopy {
       asking = false;
       patience.onAnswered(silentTicks);
       silentTicks = 0;
+      // The writes wait here until the last piece is on disk too.
+      progress.onPiece(false);
       if (piece++ == 0) {
         position = PartitionFile.positionIn(answer.blocks().getFirst());
       }
@@ -110,7 +126,20 @@ final class PartitionCopy {
     }
   }
 
+  private void abandon() {
+    asking = false;
+    files.execute(
+        () -> {
+          draft.ifPresent(BlockFile.TempFile::discard);
+          context.loop().execute(() -> done.accept(Optional.empty()));
+        });
+  }
+
   private void ask() {
+    if (isCalledOff) {
+      abandon();
+      return;
+    }
     asking = true;
     context.sender().send(donor, new Message.AskPiece(id, partition, leastRound, piece));
   }
@@ -121,14 +150,13 @@ final class PartitionCopy {
         draft.orElseGet(
             () -> new BlockFile.TempFile(context.disk(), PartitionFile.name(partition)));
     draft = Optional.of(file);
-    blocks.forEach(file::add);
+    blocks.forEach(block -> syncSteps.add(file, block));
     if (blocks.getLast().hasRemaining()) {
       context.loop().execute(this::ask);
       return;
     }
     Copied copied = new Copied(position, file.size());
-    file.finish();
-    file.publish();
+    syncSteps.finishAndPublish(file);
     context.loop().execute(() -> done.accept(Optional.of(copied)));
   }
 }

@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The donor's end of each {@link PartitionCopy}. A peer has one copy at a time, which keeps a round
@@ -28,11 +30,15 @@ final class PartitionDonor {
   /** A peer asks again and again, but a piece is sent again only once it must have been lost. */
   private final Map<Integer, Timeout> resendTimeouts = new TreeMap<>();
 
+  /** The peers whose last copy from here was given up for want of memory. */
+  private final Set<Integer> givenUp = new TreeSet<>();
+
   private long ticks;
 
   private static final class Transfer {
     final long copy;
     final int partition;
+    final CopyProgress progress;
     Optional<PartitionFile> source = Optional.empty();
 
     /** Kept, in case it is lost on the way. */
@@ -42,9 +48,10 @@ final class PartitionDonor {
     int silentTicks;
     long sentTicks;
 
-    Transfer(long copy, int partition) {
+    Transfer(long copy, int partition, CopyProgress progress) {
       this.copy = copy;
       this.partition = partition;
+      this.progress = progress;
     }
   }
 
@@ -81,10 +88,16 @@ final class PartitionDonor {
     ticks++;
     for (int node : List.copyOf(byPeer.keySet())) {
       Transfer transfer = requireNonNull(byPeer.get(node));
+      transfer.progress.tick();
       if (!transfer.working && ++transfer.silentTicks > PATIENCE_TICKS) {
         end(node);
       }
     }
+  }
+
+  /** See {@link CopyProgress}. */
+  boolean mayHoldBackWriters() {
+    return byPeer.values().stream().anyMatch(it -> it.progress.mayHoldBackWriters());
   }
 
   private Timeout resendTimeout(int node) {
@@ -93,7 +106,8 @@ final class PartitionDonor {
 
   private void begin(int node, Message.AskPiece ask) {
     end(node);
-    Transfer transfer = new Transfer(ask.copy(), ask.partition());
+    Transfer transfer =
+        new Transfer(ask.copy(), ask.partition(), new CopyProgress(givenUp.contains(node)));
     byPeer.put(node, transfer);
     shards.snapshot(
         ask.partition(),
@@ -117,7 +131,7 @@ final class PartitionDonor {
         .execute(
             () -> {
               if (source.isClosed()) {
-                context.loop().execute(() -> end(node));
+                context.loop().execute(() -> onGivenUp(node));
                 return;
               }
               List<ByteBuffer> blocks = new ArrayList<>();
@@ -131,12 +145,22 @@ final class PartitionDonor {
                   .loop()
                   .execute(
                       () -> {
+                        boolean isLast = !blocks.getLast().hasRemaining();
+                        if (isLast) {
+                          givenUp.remove(node);
+                        }
+                        transfer.progress.onPiece(isLast);
                         transfer.working = false;
                         transfer.last = Optional.of(piece);
                         transfer.sentTicks = ticks;
                         context.sender().send(node, piece);
                       });
             });
+  }
+
+  private void onGivenUp(int node) {
+    givenUp.add(node);
+    end(node);
   }
 
   private void end(int node) {

@@ -41,6 +41,12 @@ final class ReplicaCapacity {
   /** All the memory that there is for data, as a multiple of the mark. */
   private static final double ALL_MEMORY = 1 / 0.7;
 
+  /** Of the memory that the data leave, the share that checkpoints and copies may keep. */
+  private static final double MOST_KEPT = 0.5;
+
+  /** This much is always past the mark, with slack for the time until the writers hear of that. */
+  private static final double MOST_KEPT_FOR_A_RETRY = 0.85;
+
   private final Disk disk;
   private final StoreTuning tuning;
   private final long markBytes;
@@ -50,6 +56,8 @@ final class ReplicaCapacity {
   private long ticks;
   private long drops;
   private long spareBytes = Long.MAX_VALUE;
+  private long mostDataOnDiskBytes;
+  private boolean copyMayHoldBackWriters;
   private boolean memoryIsFull;
   private boolean diskIsFull;
   private boolean isExhausted;
@@ -62,7 +70,9 @@ final class ReplicaCapacity {
     this.sections = sections;
   }
 
-  void tick() {
+  /** See {@link CopyProgress} for the flag. */
+  void tick(boolean mayHoldBackWriters) {
+    copyMayHoldBackWriters = mayHoldBackWriters;
     boolean wasFull = memoryIsFull || diskIsFull;
     // A node that a move took past its mark is not full once the old partitions have left.
     double water = memoryIsFull && drops == shards.drops() ? LOW_WATER : 1;
@@ -79,7 +89,8 @@ final class ReplicaCapacity {
   }
 
   boolean memoryIsFull() {
-    return memoryIsFull;
+    return memoryIsFull
+        || (copyMayHoldBackWriters && shards.usedBytes() + keptBytes() > tuning.maxDataBytes());
   }
 
   /** Whether the memory holds more than any copy would have been allowed to bring. */
@@ -88,12 +99,24 @@ final class ReplicaCapacity {
   }
 
   /**
-   * Whether checkpoints and copies keep more than half of the memory that the data leave. What they
-   * keep does not count against the mark, since the node can free it by itself.
+   * Whether checkpoints and copies keep too much of the memory that the data leave. The node can
+   * free that by itself, so it counts against the mark only if a copy would otherwise never end.
    */
   boolean keepsTooMuch() {
     double leftBytes = Math.max(0, tuning.maxDataBytes() * ALL_MEMORY - shards.usedBytes());
-    return shards.pinnedBytes() + shards.missedBytes() > leftBytes / 2;
+    return keptBytes() > leftBytes * (copyMayHoldBackWriters ? MOST_KEPT_FOR_A_RETRY : MOST_KEPT);
+  }
+
+  private long keptBytes() {
+    return shards.pinnedBytes() + shards.missedBytes();
+  }
+
+  /**
+   * How much data it could hold in the place of its checkpoints before it is exhausted. On a small
+   * disk that is far more than its {@link #capacity}, which leaves the whole mark free.
+   */
+  long mostDataBytes() {
+    return Math.min(mostDataOnDiskBytes, tuning.maxDataBytes());
   }
 
   boolean diskIsFull() {
@@ -160,6 +183,8 @@ final class ReplicaCapacity {
     diskIsFull = spareBytes * (diskIsFull ? LOW_WATER : 1) < markBytes;
     // The order log goes on, and the log of sections may be about to take a whole new file.
     long leastBytes = Math.min(markBytes / 4, markBytes / 16 + sections.wal().nextSegmentBytes());
+    mostDataOnDiskBytes =
+        (long) ((double) disk.freeBytes() - leastBytes + data.getSum() - unsavedBytes());
     boolean wasExhausted = isExhausted;
     isExhausted = Math.max(0, freeBytes) < leastBytes;
     if (isExhausted && !wasExhausted) {
