@@ -28,5 +28,7 @@ The request then runs as ever, with all its conflicts, and only that step refuse
 | A multi of 150 subtrees of three znodes got `NOTEMPTY` after 13 s, over a link of 20 ms. | A walk that lacked its next level ended the run, so each subtree cost two trips of its own. All their nodes together counted as many. | The later walks ask for their levels in the same trip (`Multi.lookAhead`). |
 | A subtree of three znodes was blamed for 2,000 checks of large znodes behind it. | The largest subtree was blamed, however small. | Only one that is large by its own nodes or weight is. |
 
-That last multi now gets `BADARGUMENTS`, though it passes with plain deletes: a multi with a recursive remove has one allowance for all its steps.
+That fix then left a chain of 16 znodes on a slow link with `BADARGUMENTS` after 26 s, at which no client deletes in pieces. So one of over four levels can be blamed for being too slow. A subtree of 17 znodes is still blamed for a heavy multi.
+
+The multi of 2,000 checks now gets `BADARGUMENTS`, though it passes with plain deletes: a multi with a recursive remove has one allowance for all its steps.
 The tests are `manySmallSubtreesAreReadTogether` and `aSmallSubtreeIsNotBlamedForTheWeightOfOtherSteps`.

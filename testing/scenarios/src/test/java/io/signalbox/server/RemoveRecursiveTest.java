@@ -314,6 +314,21 @@ class RemoveRecursiveTest {
   }
 
   @Test
+  void aChainThatIsTooDeepForASlowLinkIsLeftToItsClient() {
+    String path = "";
+    for (int level = 0; level < 16; level++) {
+      path += "/t";
+      client.make(path);
+    }
+    rig.server(0).handles().forEach(it -> it.setExtraDelay(Duration.ofMillis(250)));
+
+    int xid = client.send(removeRecursive("/t", 99));
+    rig.runFor(Duration.ofSeconds(30));
+
+    assertThat(client.reply(xid).error()).isEqualTo(NOT_EMPTY);
+  }
+
+  @Test
   void aSmallSubtreeIsNotBlamedForTheWeightOfOtherSteps() {
     client.make("/t", "/t/a", "/t/a/b");
     List<Op> steps = new ArrayList<>(List.of(removeRecursive("/t", 9)));

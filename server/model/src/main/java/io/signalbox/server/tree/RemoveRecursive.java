@@ -55,7 +55,7 @@ record RemoveRecursive(Request.RemoveRecursive request) implements Operation {
     error = walk.findAll(Math.min(request.limit(), MAX_NODES));
     long weightBytes = txn.view().weightBytes() - bytesBefore;
     subtrees.note(
-        request.path(), new SubtreeAttempts.Seen(walk.digest, doomed.size(), weightBytes));
+        request.path(), new SubtreeAttempts.Seen(walk.digest, doomed.size(), walk.levels, weightBytes));
     if (error != ErrorCode.OK) {
       return Reply.refusal(error);
     }
@@ -80,6 +80,7 @@ record RemoveRecursive(Request.RemoveRecursive request) implements Operation {
     private final List<String> found;
     private final List<String> parents = new ArrayList<>();
     private long digest;
+    private int levels;
 
     Walk(TreeTransaction txn, Caller caller, long misses, List<String> found) {
       this.txn = txn;
@@ -91,6 +92,7 @@ record RemoveRecursive(Request.RemoveRecursive request) implements Operation {
     ErrorCode findAll(long limit) {
       long maxEffort = caller.effort() + Caller.MAX_EFFORT;
       for (int depth = 0, next = 0; next < found.size(); depth++) {
+        levels = depth + 1;
         long count = found.size();
         int listed = parents.size();
         for (; next < found.size(); next++) {

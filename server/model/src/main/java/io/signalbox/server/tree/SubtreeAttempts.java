@@ -1,5 +1,6 @@
 package io.signalbox.server.tree;
 
+import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,12 +23,19 @@ public final class SubtreeAttempts {
 
   private static final long LIGHT_BYTES = 1 << 20;
 
+  /** Each level takes its own trips, so a few nodes in more levels than these can be too slow. */
+  private static final int FEW_LEVELS = 4;
+
   /**
    * @param digest changes with each create, delete or new ACL that the walk would meet
    */
-  record Seen(long digest, int nodes, long weightBytes) {
+  record Seen(long digest, int nodes, int levels, long weightBytes) {
     boolean isLarge() {
       return nodes > FEW_NODES || weightBytes > LIGHT_BYTES;
+    }
+
+    boolean isSlow() {
+      return isLarge() || levels > FEW_LEVELS;
     }
   }
 
@@ -71,14 +79,14 @@ public final class SubtreeAttempts {
 
   /** The last run has outlasted its version. A pause can do that once. */
   public void noteTooSlow() {
-    if (seen.values().stream().anyMatch(Seen::isLarge) && ++timesTooSlow > 1) {
-      giveUp();
+    if (seen.values().stream().anyMatch(Seen::isSlow) && ++timesTooSlow > 1) {
+      giveUp(Seen::isSlow);
     }
   }
 
   /** Tells whether there was a subtree left to give up on. */
   public boolean noteTooLarge() {
-    return giveUp();
+    return giveUp(Seen::isLarge);
   }
 
   /** Whether some subtree has been given up on, or soon will be if things go on so. */
@@ -86,11 +94,11 @@ public final class SubtreeAttempts {
     return !changingNanos.isEmpty() || !givenUp.isEmpty();
   }
 
-  /** On the largest, and the next time on all that are large. */
-  private boolean giveUp() {
+  /** On the largest of those that are to blame, and the next time on all of them. */
+  private boolean giveUp(Predicate<Seen> isToBlame) {
     return givenUp.addAll(
         seen.entrySet().stream()
-            .filter(it -> it.getValue().isLarge())
+            .filter(it -> isToBlame.test(it.getValue()))
             .sorted(Comparator.comparingInt(it -> -it.getValue().nodes))
             .limit(givenUp.isEmpty() ? 1 : seen.size())
             .map(Map.Entry::getKey)
