@@ -800,6 +800,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [Checking the promises before the release of 0.4](experiments/checking-the-promises-of-0.4.md)
 - 2027-01-10 [A newcomer on Kubernetes and in the code](experiments/a-newcomer-on-kubernetes-and-in-the-code.md)
 - 2027-01-10 [A shrink over narrow links](experiments/a-shrink-over-narrow-links.md)
+- 2027-01-10 [Attacking 0.6, and then its fixes](experiments/attacking-0.6-and-its-fixes.md)
 - 2027-01-10 [Breaking the last changes of 0.6](experiments/breaking-the-last-changes.md)
 - 2027-01-10 [Breaking the one sync and the five voters](experiments/breaking-the-one-sync.md)
 - 2027-01-10 [Breaking the tree commands](experiments/breaking-the-tree-commands.md)

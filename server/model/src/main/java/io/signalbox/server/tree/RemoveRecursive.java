@@ -55,7 +55,8 @@ record RemoveRecursive(Request.RemoveRecursive request) implements Operation {
     error = walk.findAll(Math.min(request.limit(), MAX_NODES));
     long weightBytes = txn.view().weightBytes() - bytesBefore;
     subtrees.note(
-        request.path(), new SubtreeAttempts.Seen(walk.digest, doomed.size(), walk.levels, weightBytes));
+        request.path(),
+        new SubtreeAttempts.Seen(walk.digest, doomed.size(), walk.levels, weightBytes));
     if (error != ErrorCode.OK) {
       return Reply.refusal(error);
     }

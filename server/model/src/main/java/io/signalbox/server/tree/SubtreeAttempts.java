@@ -1,6 +1,5 @@
 package io.signalbox.server.tree;
 
-import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * What the attempts at one request have seen of the subtrees that it removes, and which of those it

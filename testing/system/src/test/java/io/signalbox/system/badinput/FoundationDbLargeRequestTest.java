@@ -37,7 +37,8 @@ class FoundationDbLargeRequestTest extends LargeRequestTest {
   }
 
   private void setAllAtOnce(String parent, boolean hasWriter) throws Exception {
-    List<String> paths = IntStream.range(0, 25_000).mapToObj((parent + "/job-%06d")::formatted).toList();
+    List<String> paths =
+        IntStream.range(0, 25_000).mapToObj((parent + "/job-%06d")::formatted).toList();
     // The reply has a Stat for each.
     var config = new ZKClientConfig();
     config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(4 << 20));
@@ -50,7 +51,8 @@ class FoundationDbLargeRequestTest extends LargeRequestTest {
             some.stream().map(it -> Op.create(it, null, OPEN_ACL_UNSAFE, PERSISTENT)).toList());
       }
       if (hasWriter) {
-        keepSetting(other, other.create(paths.get(12_345) + "x", null, OPEN_ACL_UNSAFE, PERSISTENT));
+        keepSetting(
+            other, other.create(paths.get(12_345) + "x", null, OPEN_ACL_UNSAFE, PERSISTENT));
       }
 
       client.multi(paths.stream().map(it -> Op.setData(it, new byte[] {1}, -1)).toList());
@@ -63,10 +65,15 @@ class FoundationDbLargeRequestTest extends LargeRequestTest {
   }
 
   private static void keepSetting(ZooKeeper client, String path) {
-    client.setData(path, null, -1, (code, _, _, _) -> {
-      if (code == 0) {
-        keepSetting(client, path);
-      }
-    }, null);
+    client.setData(
+        path,
+        null,
+        -1,
+        (code, _, _, _) -> {
+          if (code == 0) {
+            keepSetting(client, path);
+          }
+        },
+        null);
   }
 }
