@@ -15,3 +15,5 @@
 **What stays.** A store that is cut off, or a FoundationDB that is silent, cannot be told from one that is gone, and gets a warning. Watches that an existing session set on so brief a server are not compared.
 
 **Tests.** `OldStoreTest.aStoreThatOnlyStallsIsNotTakenForGone` and `InterruptedRestoreTest.soDoesOneWhoseSessionsAreNoLongerTheStores`.
+
+**One more way.** A model that attacked this fix restored where the old cluster's `cluster.tls-dir` did not exist. The old store could not even be asked, which also passed for gone, and a lock had two holders. Any failure to reach it now leads to the same check of its ports. Only that model's script has shown this, and no test does.

@@ -221,6 +221,7 @@ class TreeCommandsTest extends WithOperator {
     assertThat(copy("/q", "/r", false).count(Result.DIFFERS)).isZero();
 
     assertThat(names).hasSize(31).isSorted().allMatch(it -> it.compareTo("/r/job-0000003000") >= 0);
+    assertThat(names.getLast()).isLessThanOrEqualTo("/r/job-0000006031");
     assertThat(clientsWalk("/r")).hasSize(3032);
   }
 

@@ -102,10 +102,6 @@ public final class StoreFinder implements AutoCloseable {
             .with(FOUNDATIONDB_CONNECT_TIMEOUT, PATIENCE.toSeconds() + "s");
     try {
       found = new Target(configuration, FoundationDbSettings.EXISTING_TREE);
-    } catch (TransferFailure | FoundationDbException | CommandFailure | UncheckedIOException _) {
-      return Optional.empty();
-    }
-    try {
       found.blocking().requireAnswer(PATIENCE);
       return Optional.of(found.blocking());
     } catch (TransferFailure | FoundationDbException | CommandFailure | UncheckedIOException _) {
@@ -127,7 +123,8 @@ public final class StoreFinder implements AutoCloseable {
       if (!taken.contains(node) && accepts(node)) {
         throw new TransferFailure(
             ("the old store does not answer, but %s takes connections, so it may only be paused."
-                    + " Run this again once it answers, or end its nodes for good")
+                    + " Run this again once it answers, or end its nodes for good."
+                    + " If it has TLS, its cluster.tls-dir must be here too")
                 .formatted(node));
       }
     }
