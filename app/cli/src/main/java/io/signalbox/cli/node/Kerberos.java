@@ -8,8 +8,10 @@ import io.signalbox.server.auth.SaslExchange;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -55,7 +57,10 @@ final class Kerberos implements Supplier<SaslExchange> {
   private final String realm;
   private final PrincipalNames names;
   private final Semaphore room = new Semaphore(MAX_WAITING_BYTES);
-  private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
+
+  /** By message, so that one kind of warning does not hide another. */
+  private final Map<String, AtomicLong> nextWarningNanos = new ConcurrentHashMap<>();
+
   private final ThreadPoolExecutor threads =
       new ThreadPoolExecutor(
           THREADS,
@@ -104,9 +109,10 @@ final class Kerberos implements Supplier<SaslExchange> {
 
   private void warn(String message, Object detail) {
     long nowNanos = System.nanoTime();
-    long dueNanos = nextWarningNanos.get();
+    AtomicLong next = nextWarningNanos.computeIfAbsent(message, _ -> new AtomicLong(nowNanos));
+    long dueNanos = next.get();
     if (nowNanos - dueNanos >= 0
-        && nextWarningNanos.compareAndSet(dueNanos, nowNanos + MIN_WARNING_GAP.toNanos())) {
+        && next.compareAndSet(dueNanos, nowNanos + MIN_WARNING_GAP.toNanos())) {
       LOG.warn("{}: {}", message, detail);
     }
   }
