@@ -172,6 +172,8 @@ class RollTest {
   void nobodyCountsOnACombinedNodeWhileItsServerDrains() throws Exception {
     String balancer = "--set=server.proxy-protocol-from=10.0.0.1";
     try (LocalCluster cluster = LocalCluster.up(directory, 3, 0, "--combined", balancer)) {
+      // A server without clients has drained at once. This one must give the balancer notice.
+      ZooKeeper client = Clients.connect(cluster.connectString().split(",", -1)[0]);
       Probes probes = new Probes(cluster);
       Eventually.holds(
           () -> assertThat(probes.get("store-2", "/may-stop").statusCode()).isEqualTo(200));
@@ -181,6 +183,7 @@ class RollTest {
           () -> assertThat(probes.get("store-2", "/may-stop").body()).contains("may not stop"));
 
       assertThat(cluster.log("store-1")).doesNotContain("Drained", "Stopping");
+      client.close();
     }
   }
 
