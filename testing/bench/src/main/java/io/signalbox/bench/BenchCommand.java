@@ -1,6 +1,7 @@
 package io.signalbox.bench;
 
 import io.signalbox.bench.fleet.FleetCommand;
+import io.signalbox.bench.fleet.QueuesCommand;
 import io.signalbox.bench.floor.FloorCommand;
 import io.signalbox.bench.greedy.GreedyCommand;
 import io.signalbox.bench.leader.LeaderCommand;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Command;
     synopsisSubcommandLabel = "WORKLOAD",
     subcommands = {
       FleetCommand.class,
+      QueuesCommand.class,
       RackLossCommand.class,
       HerdCommand.class,
       CatchUpCommand.class,

@@ -337,6 +337,16 @@ class HonestServiceTest {
   }
 
   @Test
+  void queuesAreServedAndLeftEmpty() {
+    Rig.Result result =
+        passes(
+            "queues --sessions 20 --nodes 100 --queues 2 --locks 10 --rate 200 --seconds 2"
+                + " --warmup-seconds 0");
+
+    assertThat(result.figure("sessionsExpired")).isZero();
+  }
+
+  @Test
   void hotKeysAnswersItsContenders() {
     Rig.Result result =
         passes("hot-keys --sessions 10 --nodes 100 --contenders 2 --seconds 1 --warmup-seconds 0");

@@ -211,6 +211,14 @@ class LyingServiceTest {
   }
 
   @Test
+  void aJobAddedTwice() {
+    caught(
+        "durable",
+        "queues --sessions 4 --nodes 10 --mix 0,100,0 --rate 200 --seconds 2 --warmup-seconds 0",
+        () -> repeating(OpCode.CREATE2));
+  }
+
+  @Test
   void aPipelinedRequestExecutedOutOfTurn() {
     caught(
         "ordered",

@@ -35,6 +35,9 @@ final class Trial {
 
   private static final String READERS = "readers:";
 
+  /** How the faults' names begin that last until a workload ends them. */
+  private static final String SLOW_SERVER = "slow-server-";
+
   private final String system;
   private final Cluster cluster;
   private final Options options;
@@ -209,6 +212,9 @@ final class Trial {
         workload = rest;
         progress.atSecond(
             WEIGHING_SECOND, stage -> aside.execute(() -> weigh(stage, progress, heaps)));
+      } else if (cluster instanceof SignalboxCluster signalbox && first.startsWith(SLOW_SERVER)) {
+        workload = new ArrayList<>(rest);
+        workload.addAll(List.of("--fault", commandOf(signalbox, first.replace(":", ""))));
       } else if (cluster instanceof SignalboxCluster signalbox && first.endsWith(":")) {
         workload = rest;
         Program fault = new Program().with(signalbox.fault(first.replace(":", "")));
@@ -241,13 +247,16 @@ final class Trial {
   private List<String> withFaults(SignalboxCluster signalbox, List<String> faults) {
     List<String> words = new ArrayList<>(Options.wordsOf(options.mainJob("--of-peak 0.7")));
     for (String name : faults) {
-      String command = signalbox.fault(name).stream().map(Trial::quoted).collect(joining(" "));
       words.addAll(
           name.equals("surge")
               ? List.of("--surge", "2")
-              : List.of("--fault", name + "=" + command));
+              : List.of("--fault", name + "=" + commandOf(signalbox, name)));
     }
     return words;
+  }
+
+  private static String commandOf(SignalboxCluster signalbox, String fault) {
+    return signalbox.fault(fault).stream().map(Trial::quoted).collect(joining(" "));
   }
 
   private void weigh(String stage, Progress progress, Heaps heaps) {
