@@ -50,3 +50,15 @@ One lock gives the order for nothing. The hop costs what any service with a stor
 
 With 12,000 sessions at 20,000 a second, on four cores of that Xeon, a write took 2.6 ms and 10 at the p99. It cost the server 41 µs, the tree 15 and the generator 47, in one run of the version with one thread.
 The final one has carried 38,000 a second on those cores, which it shared with the generator. It has not been run at the full size.
+
+## Our own load is no neighbour
+
+On a machine of its own the main job had a slowdown of 1.3 to 1.5 in every stage, since it fills both threads of many cores. So none counted as quiet. A crowded host had had 1.47.
+
+| Option | Verdict |
+|---|---|
+| A higher limit, or one that only grows with the load | Those ranges overlap, so it would pass the crowded host too. |
+| Fit each sample to the threads that were running | A full machine has no samples near zero. Not built. |
+| **Also probe at rest,** for a quarter of a second before and after each rate of `fleet` | Chosen. The old limit holds for those samples. Only if they pass may the stage's slowdown be higher, by 0.5 times the share of the cores that the run used. |
+
+A neighbour that comes and goes within a stage, steals nothing and slows the cores by less than that is still missed. Stages that have no rest keep the old rule.

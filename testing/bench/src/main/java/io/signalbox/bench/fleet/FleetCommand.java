@@ -382,6 +382,7 @@ public final class FleetCommand extends Workload {
     int length = ofPeak > 0 ? BRIEF_SECONDS : seconds;
     Stage stage = run.stage(String.format(Locale.ROOT, "%,d/s", rate));
     Tally seen = stage.tally();
+    run.probeAtRest(stage);
     load.fleet.tell(part -> part.start(rate));
     load.greed.ifPresent(Greed::start);
     run.warmUp(warmupSeconds);
@@ -390,6 +391,7 @@ public final class FleetCommand extends Workload {
     load.greed.ifPresent(Greed::stop);
     // Requests that are still on their way count towards the latency, but not towards the rate.
     seen.add(load.fleet.step("waiting for the last answers", Fleet::stop));
+    run.probeAtRest(stage);
     describe(run, stage, rate, rates);
     load.greed.ifPresent(greed -> greed.describe(stage, rates));
     return new Outcome(stage, rate, rates.perSecond(Meter.ACKNOWLEDGED));

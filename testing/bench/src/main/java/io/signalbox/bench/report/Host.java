@@ -14,6 +14,10 @@ public final class Host {
 
   private static final double MAX_STOLEN_SHARE = 1.0 / 32;
   private static final double MAX_SLOWDOWN = 1.25;
+
+  /** How much more the run's own threads may slow a core, if they keep all the others busy. */
+  private static final double OWN_SLOWDOWN = 0.5;
+
   private static final double MAX_SYNC_MILLIS = 2;
 
   private final Histogram syncMicros = new Histogram(2);
@@ -23,6 +27,8 @@ public final class Host {
   private long stolenNanos;
   private long probes;
   private long probeNanos;
+  private long probesAtRest;
+  private long probeNanosAtRest;
   private long fastestProbeNanos = Long.MAX_VALUE;
 
   /** Adds a stretch, and for how long its cores had no work, or had work and were kept from it. */
@@ -40,6 +46,13 @@ public final class Host {
     fastestProbeNanos = Math.min(fastestProbeNanos, fastestNanos);
   }
 
+  /** The same, just before or after the stage, while no load is offered. */
+  public void addProbeAtRest(long nanos, long fastestNanos) {
+    probesAtRest++;
+    probeNanosAtRest += nanos;
+    fastestProbeNanos = Math.min(fastestProbeNanos, fastestNanos);
+  }
+
   public void addSync(long nanos) {
     syncMicros.recordValue(nanos / 1000);
   }
@@ -48,6 +61,8 @@ public final class Host {
     addTime(more.cores, more.elapsedNanos, more.idleNanos, more.stolenNanos);
     probes += more.probes;
     probeNanos += more.probeNanos;
+    probesAtRest += more.probesAtRest;
+    probeNanosAtRest += more.probeNanosAtRest;
     fastestProbeNanos = Math.min(fastestProbeNanos, more.fastestProbeNanos);
     syncMicros.add(more.syncMicros);
   }
@@ -72,7 +87,14 @@ public final class Host {
       double slowdown = (double) probeNanos / probes / fastestProbeNanos;
       figures.put("probeMicros", probeNanos / 1e3 / probes);
       figures.put("coreSlowdown", slowdown);
-      isQuiet &= slowdown < MAX_SLOWDOWN;
+      double excused = 0;
+      if (probesAtRest > 0 && elapsedNanos > 0) {
+        // Under load a core's other hardware thread may be ours. At rest it is a neighbour's.
+        double atRest = (double) probeNanosAtRest / probesAtRest / fastestProbeNanos;
+        figures.put("coreSlowdownAtRest", atRest);
+        excused = atRest < MAX_SLOWDOWN ? OWN_SLOWDOWN * Math.min(1, usedCores / cores) : 0;
+      }
+      isQuiet &= slowdown < MAX_SLOWDOWN + excused;
     }
     if (syncMicros.getTotalCount() > 0) {
       double millis = syncMicros.getValueAtPercentile(50) / 1e3;

@@ -28,6 +28,9 @@ final class HostProbe implements AutoCloseable {
   /** Enough for the JVM's better compiler to take the work. */
   private static final int WARM_UP_SAMPLES = 500;
 
+  private static final int SAMPLES_AT_REST = 25;
+  private static final Duration INTERVAL_AT_REST = Duration.ofMillis(10);
+
   private static final int BLOCK_BYTES = 4096;
 
   /** The whole machine's idle and stolen time, as Linux counts them. */
@@ -85,6 +88,16 @@ final class HostProbe implements AutoCloseable {
     return () -> end(host, before);
   }
 
+  /** Takes a quarter of a second, in which the caller must offer no load. */
+  void sampleAtRest(Host host) {
+    for (int sample = 0; sample < SAMPLES_AT_REST; sample++) {
+      LockSupport.parkNanos(INTERVAL_AT_REST.toNanos());
+      synchronized (this) {
+        host.addProbeAtRest(timeWork(), fastestNanos);
+      }
+    }
+  }
+
   @Override
   public void close() throws IOException {
     isClosed = true;
@@ -132,7 +145,7 @@ final class HostProbe implements AutoCloseable {
     }
   }
 
-  private long timeWork() {
+  private synchronized long timeWork() {
     long leastNanos = Long.MAX_VALUE;
     for (int tried = 0; tried < TRIES; tried++) {
       long beganNanos = System.nanoTime();

@@ -269,6 +269,17 @@ public final class Run {
     return new Rates(stage.tally().totals(), seconds);
   }
 
+  /** Times the machine's cores for the stage, at a moment when no load is offered. */
+  public void probeAtRest(Stage stage) {
+    if (probe != null) {
+      probe.sampleAtRest(stage.usage().host());
+    }
+    if (!options.isSimulated()) {
+      // The other processes wait, and the next second is counted from here.
+      meet();
+    }
+  }
+
   /** Brings the janitors up to date, and starts work that reads through them. */
   public Tally audit(String activity, Consumer<Shard> work) {
     step(null, Shard::syncJanitors);

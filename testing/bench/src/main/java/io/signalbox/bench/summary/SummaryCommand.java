@@ -49,6 +49,7 @@ public final class SummaryCommand implements Runnable {
           new Column("stolenCores", "", "stolen"),
           new Column("probeMicros", "us", "probe"),
           new Column("coreSlowdown", "", "slow"),
+          new Column("coreSlowdownAtRest", "", "rest"),
           new Column("syncP50Ms", "ms", "sync"),
           new Column(Host.QUIET, "", "quiet"));
 

@@ -16,6 +16,15 @@ class HostTest {
   }
 
   @Test
+  void slowCoresAreExcusedOnlyByQuickOnesAtRestAndInProportionToTheOwnLoad() {
+    assertThat(rested(22, 16).figures(24)).containsEntry(Host.QUIET, true);
+    assertThat(rested(22, 19).figures(24)).containsEntry(Host.QUIET, false);
+    assertThat(rested(22, 16).figures(8)).containsEntry(Host.QUIET, false);
+    assertThat(rested(27, 16).figures(32)).containsEntry(Host.QUIET, false);
+    assertThat(host(0, 22, 1).figures(24)).containsEntry(Host.QUIET, false);
+  }
+
+  @Test
   void aHostThatWasNotWatchedIsNotCalledQuiet() {
     assertThat(new Host().figures(0)).isEmpty();
   }
@@ -24,6 +33,12 @@ class HostTest {
   void noMoreCoresAreIdleThanWorkAndStealLeave() {
     assertThat(host(4, 15, 1).figures(10)).containsEntry("idleCores", 12.0);
     assertThat(host(4, 15, 1).figures(20)).containsEntry("idleCores", 8.0);
+  }
+
+  private static Host rested(long probeMicros, long microsAtRest) {
+    Host host = host(0, probeMicros, 1);
+    host.addProbeAtRest(microsAtRest * 1000, 15_000);
+    return host;
   }
 
   /** A second of 32 cores, of which Linux calls 12 idle. The probe has once taken 15 us. */

@@ -24,8 +24,8 @@ class SummaryTest {
   void oneSearchHasARowForEachRateAndEndsWithTheHighest() throws IOException {
     assertThat(summary(0, "summary", search(2000, 50)))
         .endsWith(
-            "1000/s - - - - - - - 50.0 - - 4.0 - - - - - - - -",
-            "2000/s - - - - - - - 25.0 - - 4.0 - - - - - - - -",
+            "1000/s - - - - - - - 50.0 - - 4.0 - - - - - - - - -",
+            "2000/s - - - - - - - 25.0 - - 4.0 - - - - - - - - -",
             "wrong answers: 0",
             "highest rate: 2000 writes/s");
   }
