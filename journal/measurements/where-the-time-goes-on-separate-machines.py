@@ -54,7 +54,7 @@ def usage(rows, start, end):
     totals = {'ours': ours, 'network': sum(cpu) - idle - cpu[7] - ours, 'idle': idle, 'stolen': cpu[7], 'inLine': sum(rates('waiting').values()),
               'sentMB': rate('sent') / 1e6, 'resent%': 100 * rate('resent') / max(1, rate('segments'))}
     if role == 'store':
-        totals.update(diskMB=rate('written') / 1e6, diskBusy=rate('diskMillis') / 1000)
+        totals.update(main=running['store-main'], diskMB=rate('written') / 1e6, diskBusy=rate('diskMillis') / 1000)
     if metrics:
         mean = lambda name, label='': 1000 * metrics[f'{name}_sum{label}'] / max(1e-9, metrics[f'{name}_count{label}'])
         totals.update(writes=metrics['write_seconds_count'], writeMean=mean('write_seconds'), readMean=mean('read_seconds'),
@@ -67,14 +67,19 @@ def usage(rows, start, end):
 def report(folder, name, only=None):
     files = sorted(glob.glob(f'{folder}/*/samples'), key=lambda it: int(re.findall(r'\d+', it)[-1]))
     samples = {it.split('/')[-2]: [json.loads(line) for line in open(it) if line.endswith('}\n')] for it in files}
+    bare = [line.split() for it in glob.glob(f'{folder}/*/bare') for line in open(it) if len(line.split()) == 3]
     for number, stage in enumerate(json.load(open(glob.glob(f'{folder}/*/{name}.json')[0]))['stages']):
         if 'timeline' not in stage or only not in (None, str(number)):
             continue
         print(number, stage['name'], *(f'{k} {stage.get(k)}' for k in
               ('writesPerSecond', 'writeP50Ms', 'writeP99Ms', 'readP99Ms', 'writeToEventP99Ms', 'generatorLagP99Ms', 'sessionsExpired')))
+        start, end = stage['timeline'][0]['endMillis'] / 1000 - 1, stage['timeline'][-1]['endMillis'] / 1000
+        for kind in sorted({it[1] for it in bare}):
+            times = sorted(float(it[2]) for it in bare if it[1] == kind and start < float(it[0]) < end) or [0]
+            print(f'  bare {kind}: mean {statistics.mean(times):.1f}, p50 {times[len(times) // 2]:.1f}, p99 {times[len(times) * 99 // 100]:.0f}')
         roles = collections.defaultdict(list)
         for machine, rows in samples.items():
-            role, running, totals = usage(rows, stage['timeline'][0]['endMillis'] / 1000 - 1, stage['timeline'][-1]['endMillis'] / 1000)
+            role, running, totals = usage(rows, start, end)
             roles[role].append(totals)
             if only:
                 print('   ', machine, role, *(f'{k} {v:.2f}' for k, v in totals.items()), '|',
