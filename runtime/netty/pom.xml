@@ -76,5 +76,10 @@
       <classifier>linux-aarch_64</classifier>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.signalbox</groupId>
+      <artifactId>signalbox-fakes</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.signalbox.cli.common.CommandFailure;
+import io.signalbox.fakes.KnownBug;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -290,9 +291,7 @@ class ReplayTest {
 
   /** The files that are left are those of a history in which that write never came. */
   @Test
-  @ExpectedToFail(
-      value = "Nothing in the files shows the gap",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Nothing in the files shows the gap", withExceptions = KnownBug.class)
   void aMissingLastLogOfAnEarlierEpochIsFoundThoughNothingLaterDependsOnIt() throws Exception {
     log.rollLog();
     append(log, 3, 10);
@@ -367,9 +366,11 @@ class ReplayTest {
 
   private void checkIsRefused(String reason) throws IOException {
     DataFiles files = DataFiles.in(folder, folder);
-    assertThatThrownBy(() -> new Replay(files, false, _ -> {}).close())
-        .isInstanceOf(CommandFailure.class)
-        .hasMessageContaining(reason);
+    KnownBug.showsIn(
+        () ->
+            assertThatThrownBy(() -> new Replay(files, false, _ -> {}).close())
+                .isInstanceOf(CommandFailure.class)
+                .hasMessageContaining(reason));
   }
 
   private void checkIsTakenOnlyAsIncomplete(String reason) throws IOException {

@@ -2,6 +2,7 @@ package io.signalbox.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.runtime.Mark;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,13 +54,13 @@ class BirthmarkTest {
   }
 
   @Test
-  @ExpectedToFail(value = "0.4 left no birthmark", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "0.4 left no birthmark", withExceptions = KnownBug.class)
   void soIsOneThatWasMadeUnderAnEarlierRelease() throws IOException {
     Path original = Files.writeString(root.resolve("identity"), "of 0.4");
     Path copy = Files.createDirectory(root.resolve("copy"));
     Files.copy(original, copy.resolve("identity"));
 
-    assertThat(open(copy).isDiskACopy()).isTrue();
+    KnownBug.showsIn(() -> assertThat(open(copy).isDiskACopy()).isTrue());
   }
 
   private static Birthmark open(Path directory) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.signalbox.contract.Loss;
 import io.signalbox.contract.Query;
 import io.signalbox.contract.ReadResult;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.fakes.SimulatedMarks;
 import io.signalbox.store.protocol.Message;
@@ -172,7 +173,7 @@ class CrashMarkTest {
   @Test
   @ExpectedToFail(
       value = "It looks like a node that was only killed",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void norIfTheOtherWitnessStaysDown() {
     SimulatedDisk disk = cluster.disks[CRASHED].copy();
     SimulatedMarks marks = cluster.marks[CRASHED].copy();
@@ -286,7 +287,7 @@ class CrashMarkTest {
     for (int start = 0; start < 4; start++) {
       restart(CRASHED);
       story.letPass(3000);
-      assertThat(story.status().describe(CRASHED)).contains("waiting");
+      KnownBug.showsIn(() -> assertThat(story.status().describe(CRASHED)).contains("waiting"));
       assertThat(story.tryFreshVersion()).isEmpty();
     }
     cluster.start(DOWN);

@@ -7,6 +7,7 @@ import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.ReadResult;
 import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.runtime.Disk;
 import io.signalbox.runtime.DiskException;
@@ -70,7 +71,7 @@ class DamagedDiskTest {
   @Test
   @ExpectedToFail(
       value = "A power failure also loses the note of how far the log had come",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void soDoesOneThatHasLostOnlyItsLastMoment() {
     assertStops(
         withoutItsLastWrite(SimulatedCluster::crash), "order.log.* is corrupt: it ends at round");
@@ -388,13 +389,15 @@ class DamagedDiskTest {
   }
 
   private static void assertStops(Story story, String message) {
-    assertThatThrownBy(
-            () -> {
-              story.cluster.restart();
-              story.letPass(5000);
-            })
-        .isInstanceOf(DiskException.class)
-        .hasMessageContaining(message);
+    KnownBug.showsIn(
+        () ->
+            assertThatThrownBy(
+                    () -> {
+                      story.cluster.restart();
+                      story.letPass(5000);
+                    })
+                .isInstanceOf(DiskException.class)
+                .hasMessageContaining(message));
     story.cluster.crash();
   }
 

@@ -7,6 +7,7 @@ import io.signalbox.contract.Limits;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.store.protocol.StoreTuning;
 import java.util.List;
@@ -227,7 +228,7 @@ class FullStoreTest {
   @Test
   @ExpectedToFail(
       value = "It copies only to be rid of deleted data, and not of a log that it cannot trim",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aNodeWhoseDiskWasFilledByAFewSecondsOfOverwritesCatchesUpAfterThem() {
     Story story = overfillOneDiskAndDelete(7, 5, true);
     overwrite(story, 1000);
@@ -257,7 +258,7 @@ class FullStoreTest {
   }
 
   private static void checkThatItStandsIn(Story story) {
-    story.awaitCaughtUp();
+    KnownBug.showsIn(() -> story.awaitCaughtUp());
     story.cluster.losePower(0);
     story.letPass(2000);
     overwrite(story, 10);

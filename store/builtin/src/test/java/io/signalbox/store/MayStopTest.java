@@ -2,6 +2,7 @@ package io.signalbox.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -128,9 +129,9 @@ class MayStopTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A yes reserves nothing", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "A yes reserves nothing", withExceptions = KnownBug.class)
   void ofTwoThatAskTogetherOnlyOneIsToldYes() {
-    assertThat(thoseThatMayStop(story(Shape.of(3)), 2)).hasSize(1);
+    KnownBug.showsIn(() -> assertThat(thoseThatMayStop(story(Shape.of(3)), 2)).hasSize(1));
   }
 
   @Test

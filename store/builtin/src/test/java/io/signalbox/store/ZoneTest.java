@@ -3,6 +3,7 @@ package io.signalbox.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.InterceptedNetwork;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
@@ -74,7 +75,7 @@ class ZoneTest {
   @Test
   @ExpectedToFail(
       value = "A node that was reset is passed over, and nothing goes back to it",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void soItDoesAfterBothAreResetAtOnce() {
     IntStream.rangeClosed(1, 60).forEach(this::resetBothSubscriptions);
   }
@@ -89,7 +90,8 @@ class ZoneTest {
     story.letPass(5000);
     story.write(20);
 
-    assertThat(subscribed).map(this::zoneOf).hasSize(2).containsOnlyOnce("a");
+    KnownBug.showsIn(
+        () -> assertThat(subscribed).map(this::zoneOf).hasSize(2).containsOnlyOnce("a"));
   }
 
   /** The lost zone has half of the members, but only one of the voters. */

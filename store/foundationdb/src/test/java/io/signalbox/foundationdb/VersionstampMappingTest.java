@@ -66,7 +66,9 @@ class VersionstampMappingTest {
 
   /** FoundationDB gives such a place if its knobs are raised where no client can see them. */
   @Test
-  @ExpectedToFail("A zxid has no room for it, so every server stops")
+  @ExpectedToFail(
+      value = "A zxid has no room for it, so every server stops",
+      withExceptions = FoundationDbException.class)
   void aCommitThatCameLateInALargeBatchHasANumber() {
     assertThat(line.firstVersionstamp(versionstamp(BASE + 1, 256)))
         .isGreaterThan(line.firstVersionstamp(versionstamp(BASE + 1, 255)));

@@ -11,6 +11,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.AbsenceTest.Absence;
 import java.time.Duration;
@@ -97,7 +98,7 @@ class AbandonedHandshakeTest {
   @Test
   @ExpectedToFail(
       value = "It looks just like a live client that writes before it is connected",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void evenIfItsCloseIsHeldUpForLonger() {
     rig.network.cut("clients", "server-2");
     abandonANewSession(false);
@@ -123,7 +124,7 @@ class AbandonedHandshakeTest {
     rig.network.healAll();
     rig.runFor(TIMEOUT);
 
-    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
+    KnownBug.showsIn(() -> assertThat(observer.call(get("/route", false)).text()).isEqualTo("new"));
   }
 
   @ParameterizedTest
@@ -144,7 +145,7 @@ class AbandonedHandshakeTest {
   @Test
   @ExpectedToFail(
       value = "It looks just like any client's first write",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aWriteThatAProxyHasPartedFromItsHandshakeNeverLands() {
     Client abandoned = new Client(rig, (int) TIMEOUT.toMillis());
     abandoned.pinging = false;
@@ -155,7 +156,7 @@ class AbandonedHandshakeTest {
     abandoned.send(set("/route", "old"));
     rig.runFor(TIMEOUT);
 
-    assertThat(observer.call(get("/route", false)).text()).isEqualTo("new");
+    KnownBug.showsIn(() -> assertThat(observer.call(get("/route", false)).text()).isEqualTo("new"));
   }
 
   @Test
@@ -449,7 +450,7 @@ class AbandonedHandshakeTest {
   @Test
   @ExpectedToFail(
       value = "ZooKeeper's files do not say which connection had a session last",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aWriteBehindAHandshakeFromBeforeAnImportNeverLands() {
     Rig imported = new Rig(2, 1);
     Client abandoned = new Client(imported, (int) TIMEOUT.toMillis());
@@ -465,7 +466,8 @@ class AbandonedHandshakeTest {
     abandoned.send(set("/route", "old"));
     imported.runFor(ofSeconds(3));
 
-    assertThat(imported.connect(0).call(get("/route", false)).text()).isEqualTo("new");
+    KnownBug.showsIn(
+        () -> assertThat(imported.connect(0).call(get("/route", false)).text()).isEqualTo("new"));
   }
 
   /** As the Java client does on its Netty socket. The close of the first link is lost. */

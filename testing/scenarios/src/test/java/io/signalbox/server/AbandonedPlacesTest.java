@@ -11,6 +11,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,7 +174,7 @@ class AbandonedPlacesTest {
   @Test
   @ExpectedToFail(
       value = "A request does not show whether its client has read the answer to its handshake",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void norIfItSentARequestWhileItWaitedForThatAnswer() {
     Client old = steadyWaiter(15_000);
     old.cut();
@@ -184,7 +185,8 @@ class AbandonedPlacesTest {
     onNetty.send(exists("/", false));
     rig.runFor(ofSeconds(2));
 
-    assertThat(connect(15_000).call(list("/queue", false)).children()).isEmpty();
+    KnownBug.showsIn(
+        () -> assertThat(connect(15_000).call(list("/queue", false)).children()).isEmpty());
   }
 
   @Test

@@ -9,6 +9,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.report.ClientStats;
 import io.signalbox.wireclient.Op;
@@ -120,13 +121,13 @@ class BacklogTest {
   @Test
   @ExpectedToFail(
       value = "It owns a lock, and cannot be told from a paused client",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aCClientWhichNeverPingsDuringABatchGetsAllOfIt() {
     assertThatACClientGetsItsBatch(10_000);
   }
 
   @Test
-  @ExpectedToFail(value = "Likewise", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Likewise", withExceptions = KnownBug.class)
   void evenWithTheShortestTimeout() {
     assertThatACClientGetsItsBatch(4000);
   }
@@ -135,7 +136,8 @@ class BacklogTest {
     Client client = silentClient(timeoutMillis, FIRST_XID_OF_C);
     Duration start = rig.now();
 
-    assertThat(client.reply(sendLongBatch(client)).error()).isEqualTo(ErrorCode.OK);
+    KnownBug.showsIn(
+        () -> assertThat(client.reply(sendLongBatch(client)).error()).isEqualTo(ErrorCode.OK));
     assertThat(rig.now().minus(start)).isGreaterThan(TIMEOUT.plusSeconds(5));
   }
 

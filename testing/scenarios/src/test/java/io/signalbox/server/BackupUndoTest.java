@@ -25,6 +25,7 @@ import io.signalbox.data.undo.BackupUndo;
 import io.signalbox.data.undo.Deletions;
 import io.signalbox.data.undo.Undo;
 import io.signalbox.data.undo.UndoPlan.Verdict;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.recovery.CounterJump;
 import io.signalbox.server.schema.cluster.Margin;
@@ -120,9 +121,7 @@ class BackupUndoTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The last assertion fails: a note has one number for all parents",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "A note has one number for all parents", withExceptions = KnownBug.class)
   void aBackupThatLacksABusyQueueClearsTheNamesOfItsLaterRestore() {
     raiseTheQueueTo(1_200_000_000);
     backUp();
@@ -132,8 +131,12 @@ class BackupUndoTest {
     long given = Long.parseLong(submit("next").substring("/q/".length()));
 
     CounterJump alone = before.jumpTo(1L << 60, before.date());
-    assertThat(LastRestore.clearing(alone, before, notes.stream(), before.date()).counterMargin())
-        .isGreaterThan(given);
+    KnownBug.showsIn(
+        () ->
+            assertThat(
+                    LastRestore.clearing(alone, before, notes.stream(), before.date())
+                        .counterMargin())
+                .isGreaterThan(given));
   }
 
   private void raiseTheQueueTo(long counter) {
@@ -149,8 +152,8 @@ class BackupUndoTest {
 
   @Test
   @ExpectedToFail(
-      value = "The last assertion fails: a server that settles a loss reads no notes",
-      withExceptions = AssertionError.class)
+      value = "A server that settles a loss reads no notes",
+      withExceptions = KnownBug.class)
   void soDoesAForceThatLosesIt() {
     backUp();
     rig.runFor(Duration.ofSeconds(75));
@@ -163,7 +166,7 @@ class BackupUndoTest {
 
     String next = rig.connect(disk.forceAndServe()).call(create("/q/", SEQUENTIAL)).path();
 
-    assertThat(next).isGreaterThan(lost);
+    KnownBug.showsIn(() -> assertThat(next).isGreaterThan(lost));
   }
 
   private Plan.Copy copyOfNow() {

@@ -11,6 +11,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.server.config.ServerTuning;
 import java.time.Duration;
@@ -240,9 +241,7 @@ class CleanupDeadlineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Even one lost race can be too many",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Even one lost race can be too many", withExceptions = KnownBug.class)
   void evenWithSyncsOfHalfASecond() {
     for (int seed = 0; seed < 20; seed++) {
       rig = new Rig(seed, servers);
@@ -267,7 +266,8 @@ class CleanupDeadlineTest {
       }
     }
 
-    assertThat(rig.now().minus(owner.getFirst().lastSent)).isBetween(TIMEOUT, PROMISED);
+    KnownBug.showsIn(
+        () -> assertThat(rig.now().minus(owner.getFirst().lastSent)).isBetween(TIMEOUT, PROMISED));
   }
 
   @Test

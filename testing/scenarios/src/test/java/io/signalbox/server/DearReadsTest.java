@@ -12,6 +12,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.OpCode;
 import io.signalbox.server.Client.Frame;
@@ -160,14 +161,14 @@ class DearReadsTest {
 
   /** Each ephemeral costs a query, and none is read until its session is nearly due. */
   @Test
-  @ExpectedToFail
+  @ExpectedToFail(withExceptions = KnownBug.class)
   void aRackGoesInTimeOverASmallStore() {
     start(3000, Duration.ZERO);
     rack(900).forEach(Client::cut);
 
     rig.runFor(ofSeconds(10 + 5));
 
-    assertThat(rig.keys(key -> key.startsWith("n/r/"))).isEmpty();
+    KnownBug.showsIn(() -> assertThat(rig.keys(key -> key.startsWith("n/r/"))).isEmpty());
   }
 
   @Test

@@ -10,6 +10,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.List;
@@ -69,9 +70,7 @@ class DoubtfulWatchListTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A short piece is taken for the last",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "A short piece is taken for the last", withExceptions = KnownBug.class)
   void soDoesOneThatLogsInOnlyBetweenThePieces() {
     writer.must(create(PATHS.getFirst(), PERSISTENT));
     watchAtOneZxidAndLeave(5);
@@ -84,8 +83,10 @@ class DoubtfulWatchListTest extends MovingWatcher {
     watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
     watcher.must(AclTest.AS_ANN, secondPiece, exists("/", false));
 
-    assertThat(watcher.transcript())
-        .containsSubsequence("DATA_CHANGED " + PATHS.getFirst(), "reply " + read);
+    KnownBug.showsIn(
+        () ->
+            assertThat(watcher.transcript())
+                .containsSubsequence("DATA_CHANGED " + PATHS.getFirst(), "reply " + read));
   }
 
   @Test

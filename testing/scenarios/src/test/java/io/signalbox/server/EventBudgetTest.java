@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.server.config.ClientLimits;
 import io.signalbox.server.config.MemoryShares;
@@ -75,20 +76,18 @@ class EventBudgetTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a reconnect confirms its events",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Only a reconnect confirms its events", withExceptions = KnownBug.class)
   void oneThatKeepsUpKeepsItsConnection() {
     watcher.must(addWatch("/a", true));
     churn(100);
-    assertThat(watcher.isConnected()).isTrue();
+    KnownBug.showsIn(() -> assertThat(watcher.isConnected()).isTrue());
     watcher.must(exists("/", false));
 
     assertGetsTheNextEvent("/a");
   }
 
   @Test
-  @ExpectedToFail(value = "No reply has confirmed them", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "No reply has confirmed them", withExceptions = KnownBug.class)
   void oneThatHasCaughtUpKeepsItsSession() {
     watcher.must(addWatch("/a", true));
     watcher.fallBehind();
@@ -100,7 +99,7 @@ class EventBudgetTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail(value = "Likewise", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Likewise", withExceptions = KnownBug.class)
   void soItDoesAfterTheEventsOfOneRequest() {
     fallBehindByOneRequest();
     watcher.resumeReading();
@@ -530,7 +529,7 @@ class EventBudgetTest extends MovingWatcher {
   private void assertGetsTheNextEvent(String path) {
     watcher.cut();
     writer.must(set(path, "v"));
-    moveWith(watcher.setPersistentWatches(NONE, List.of(path)));
+    KnownBug.showsIn(() -> moveWith(watcher.setPersistentWatches(NONE, List.of(path))));
     assertThat(watcher.events()).last().isEqualTo("DATA_CHANGED " + path);
   }
 

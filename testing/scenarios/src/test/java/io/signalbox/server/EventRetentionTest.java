@@ -21,6 +21,7 @@ import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.OpCode;
 import io.signalbox.wireclient.Op;
@@ -120,14 +121,14 @@ class EventRetentionTest extends MovingWatcher {
   @Test
   @ExpectedToFail(
       value = "Events go four minutes after a reply has followed them",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aClientThatHasMissedAReplyForMinutesKeepsItsSession() {
     watcher.must(addWatch("/a", false));
     watcher.stopReading();
     watcher.send(set("/a", "v"));
     rig.runFor(ofSeconds(400));
 
-    moveWith(watcher.setPersistentWatches(List.of("/a"), NONE));
+    KnownBug.showsIn(() -> moveWith(watcher.setPersistentWatches(List.of("/a"), NONE)));
   }
 
   /** Curator opens a new session unasked, a timeout after its connection has ended. */
@@ -245,7 +246,7 @@ class EventRetentionTest extends MovingWatcher {
   @Test
   @ExpectedToFail(
       value = "Of a watch that keeps firing, only the last event is saved",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void evenIfItsClientGoesOnSettingItWithoutReading() {
     for (int i = 0; i < 100; i++) {
       watcher.must(get("/a", true), set("/a", "v"));
@@ -260,7 +261,7 @@ class EventRetentionTest extends MovingWatcher {
 
     moveWith(watcher.setWatches(List.of("/a"), NONE, NONE));
 
-    assertThat(watcher.frames.getFirst().zxid()).isEqualTo(first);
+    KnownBug.showsIn(() -> assertThat(watcher.frames.getFirst().zxid()).isEqualTo(first));
   }
 
   @Test

@@ -10,6 +10,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Key;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.report.ServerStatus;
@@ -139,9 +140,7 @@ class ExpiryClockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "They look like a slow disk's syncs",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "They look like a slow disk's syncs", withExceptions = KnownBug.class)
   void veryShortOutagesTakeNothingFromATimeoutEither() {
     Rig rig = new Rig(3);
     rig.connect(0).cut();
@@ -153,7 +152,7 @@ class ExpiryClockTest {
       rig.runFor(ofMillis(200));
     }
 
-    assertThat(rig.count("sessions.expired")).isZero();
+    KnownBug.showsIn(() -> assertThat(rig.count("sessions.expired")).isZero());
   }
 
   /** Among them are those of claims on slices. */
@@ -190,7 +189,7 @@ class ExpiryClockTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Such a store is taken to be out", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Such a store is taken to be out", withExceptions = KnownBug.class)
   void andThoughNineteenInTwentyFail() {
     assertThatALockGoesInTimeBeside(new Rig(3), ModelStore.Fault.REFUSED_COMMIT, 0.95);
   }
@@ -205,7 +204,7 @@ class ExpiryClockTest {
     rig.store.setProbability(fault, rate);
     rig.runFor(ofSeconds(45));
 
-    assertThat(rig.keys(key -> key.startsWith("n/lock"))).isEmpty();
+    KnownBug.showsIn(() -> assertThat(rig.keys(key -> key.startsWith("n/lock"))).isEmpty());
   }
 
   @ParameterizedTest

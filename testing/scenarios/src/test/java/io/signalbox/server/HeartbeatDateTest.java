@@ -9,6 +9,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.ModelStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -251,7 +252,7 @@ class HeartbeatDateTest {
   @Test
   @ExpectedToFail(
       value = "The heartbeat's commit, the slack and the cleanup's commit take over 5 s",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void andItIsInTimeEvenIfACommitTakesTwoSeconds() {
     Duration timeout = ofSeconds(4);
     Client owner = lockHolder(timeout);
@@ -333,7 +334,9 @@ class HeartbeatDateTest {
 
   private void assertLockLastsItsTimeout(Client owner, Duration timeout) {
     rig.await(() -> !observer.events().isEmpty());
-    assertThat(rig.now().minus(owner.lastSent)).isBetween(timeout, timeout.plusSeconds(5));
+    KnownBug.showsIn(
+        () ->
+            assertThat(rig.now().minus(owner.lastSent)).isBetween(timeout, timeout.plusSeconds(5)));
   }
 
   private int rowsBesideTheObservers() {

@@ -6,6 +6,7 @@ import static io.signalbox.server.Client.times;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.ModelStore;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,7 +21,7 @@ class HeldCleanupTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Each further attempt waits 2 s", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Each further attempt waits 2 s", withExceptions = KnownBug.class)
   void evenIfThreeAttemptsAtItAreHeldUp() {
     assertThatTheyGoInTime(3);
   }
@@ -38,6 +39,6 @@ class HeldCleanupTest {
     rig.runFor(ofSeconds(15));
 
     assertThat(held.getFirst().hasCaught()).isTrue();
-    assertThat(rig.keys(key -> key.startsWith("n/e-")).size()).isZero();
+    KnownBug.showsIn(() -> assertThat(rig.keys(key -> key.startsWith("n/e-")).size()).isZero());
   }
 }

@@ -14,6 +14,7 @@ import io.signalbox.contract.Key;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.schema.Tables;
@@ -87,7 +88,7 @@ class InheritedTtlTest {
 
   /** Unlike the others' sources, this one has really run for that long. */
   @Test
-  @ExpectedToFail(value = "A backup carries no ages", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "A backup carries no ages", withExceptions = KnownBug.class)
   void aRestoredNodeHasJustTheTimeThatWasLeftAtItsBackup() {
     Rig old = new Rig(1);
     old.connect(0).must(withTtl("/t", TTL));
@@ -160,7 +161,7 @@ class InheritedTtlTest {
   }
 
   @Test
-  @ExpectedToFail(value = "That note is not read", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "That note is not read", withExceptions = KnownBug.class)
   void unlessThePreviousVersionNotedTheWallClocksForIt() {
     upgradeWithANoteOfTheWallClocks();
 
@@ -379,6 +380,7 @@ class InheritedTtlTest {
     Client client = rig.connect(server);
     client.must(exists("/t", false));
     rig.runFor(latest.minus(earliest).plusSeconds(8));
-    assertThat(client.call(exists("/t", false)).error()).isEqualTo(ErrorCode.NO_NODE);
+    KnownBug.showsIn(
+        () -> assertThat(client.call(exists("/t", false)).error()).isEqualTo(ErrorCode.NO_NODE));
   }
 }

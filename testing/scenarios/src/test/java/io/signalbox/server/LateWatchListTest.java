@@ -15,6 +15,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.wireclient.Op;
@@ -75,7 +76,7 @@ class LateWatchListTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail(value = "No reply waits for a login", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "No reply waits for a login", withExceptions = KnownBug.class)
   void andAheadOfEveryLaterReply() {
     writer.must(setAcl("/a", ANN_ALL));
     watcher.must(AS_ANN, get("/a", true));
@@ -86,7 +87,10 @@ class LateWatchListTest extends MovingWatcher {
     int read = watcher.xids;
     watcher.must(AS_ANN, exists("/", false));
 
-    assertThat(watcher.transcript()).containsSubsequence("DATA_CHANGED /a", "reply " + read);
+    KnownBug.showsIn(
+        () ->
+            assertThat(watcher.transcript())
+                .containsSubsequence("DATA_CHANGED /a", "reply " + read));
   }
 
   @Test
@@ -203,14 +207,14 @@ class LateWatchListTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail(value = "It sends what a stalled Go does", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "It sends what a stalled Go does", withExceptions = KnownBug.class)
   void andGetsNoEventAgain() {
     watcher.xids = 1_800_000_000;
     comeBackWithASpentWatch();
     watcher.pinging = false;
     watcher.must(get("/a", false));
 
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+    KnownBug.showsIn(() -> assertThat(watcher.events()).containsExactly("DATA_CHANGED /a"));
   }
 
   @Test

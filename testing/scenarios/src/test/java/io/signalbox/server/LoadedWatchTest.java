@@ -10,6 +10,7 @@ import io.signalbox.data.snapshot.BackupNote;
 import io.signalbox.data.snapshot.BackupReader;
 import io.signalbox.data.snapshot.Inventory;
 import io.signalbox.data.snapshot.Listeners;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.OpCode;
 import io.signalbox.wireclient.Op;
 import java.io.ByteArrayInputStream;
@@ -122,12 +123,14 @@ class LoadedWatchTest {
     rig.runFor(Duration.ofMillis(pauseMillis));
     client.must(list);
 
-    assertThat(client.transcript())
-        .containsExactly("CREATED /x", "reply " + read, "reply " + (read + 1));
+    KnownBug.showsIn(
+        () ->
+            assertThat(client.transcript())
+                .containsExactly("CREATED /x", "reply " + read, "reply " + (read + 1)));
   }
 
   @Test
-  @ExpectedToFail(value = "No server knows of its watch", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "No server knows of its watch", withExceptions = KnownBug.class)
   void howeverLateThatListIs() {
     aRequestAheadOfTheListFollowsItsEvent(30_000, false);
   }

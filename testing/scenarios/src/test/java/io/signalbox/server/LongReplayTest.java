@@ -11,6 +11,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.OpCode;
 import io.signalbox.server.config.ClientLimits;
 import io.signalbox.server.config.MemoryShares;
@@ -118,7 +119,7 @@ class LongReplayTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail(value = "No server hears it meanwhile", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "No server hears it meanwhile", withExceptions = KnownBug.class)
   void aListenerOutlivesADrainWhoseCloseWaitsBehindATimeoutOfEvents() {
     writer.must(create(PATH, PERSISTENT));
     watcher.must(addWatch("/a", true));
@@ -131,7 +132,7 @@ class LongReplayTest extends MovingWatcher {
     watcher.resumeReading();
     rig.await(() -> !watcher.isConnected());
 
-    assertThat(watcher.connect(2)).as("its session lives").isTrue();
+    KnownBug.showsIn(() -> assertThat(watcher.connect(2)).as("its session lives").isTrue());
   }
 
   private void changeForASecond(int count) {

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.contract.Outcome;
 import io.signalbox.data.snapshot.BackupNote;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.recovery.Branching;
 import io.signalbox.server.recovery.CounterJump;
@@ -120,15 +121,16 @@ class LostNumbersTest {
   @Test
   @ExpectedToFail(
       value = "A margin for any storm would use up all names in four hours",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void evenTenMinutesAtTheTopRateAreCleared() {
-    assertThat(Margin.over(Duration.ofMinutes(10))).isGreaterThan(600L * 150_000);
+    KnownBug.showsIn(
+        () -> assertThat(Margin.over(Duration.ofMinutes(10))).isGreaterThan(600L * 150_000));
   }
 
   @Test
   @ExpectedToFail(
       value = "The backup cannot know how many there were",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aRestoreClearsTwoForcesOfWhichItKnowsNothing() {
     Instant backedUp = Instant.EPOCH.plus(rig.now());
     for (int server = 0; server < 2; ) {
@@ -138,10 +140,12 @@ class LostNumbersTest {
       server = disk.forceAndServe();
     }
 
-    assertThat(
-            CounterJump.over(0, Duration.between(backedUp, Instant.EPOCH.plus(rig.now())))
-                .counterMargin())
-        .isGreaterThan(timeline().namesSkipped());
+    KnownBug.showsIn(
+        () ->
+            assertThat(
+                    CounterJump.over(0, Duration.between(backedUp, Instant.EPOCH.plus(rig.now())))
+                        .counterMargin())
+                .isGreaterThan(timeline().namesSkipped()));
   }
 
   @Test

@@ -14,6 +14,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.config.ClientLimits;
 import io.signalbox.server.config.MemoryShares;
@@ -155,13 +156,13 @@ class MemoryBudgetTest {
   @Test
   @ExpectedToFail(
       value = "It looks like a stranger who fills the store with abandoned watches",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void andAfterEveryFurtherCrash() {
     assertCacheOutlivesCrashes(3);
   }
 
   @Test
-  @ExpectedToFail(value = "No server knows the store's size", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "No server knows the store's size", withExceptions = KnownBug.class)
   void watchesLeaveRoomInAStoreThatIsSmallerThanTheirBudget() {
     for (int greedy = 0; greedy < 40; greedy++) {
       rig.connect(greedy % 2).outcomes(longWatches(5));
@@ -169,7 +170,7 @@ class MemoryBudgetTest {
       rig.runFor(ofSeconds(1));
     }
 
-    honest.must(create("/honest", new byte[10_000], PERSISTENT));
+    KnownBug.showsIn(() -> honest.must(create("/honest", new byte[10_000], PERSISTENT)));
   }
 
   @Test
@@ -263,7 +264,7 @@ class MemoryBudgetTest {
   private void assertCacheOutlivesCrashes(int crashes) {
     for (int life = 0; life <= crashes; life++) {
       Client cache = rig.connect(0);
-      assertThat(cache.outcomes(longWatches(85))).containsOnly(NO_NODE);
+      KnownBug.showsIn(() -> assertThat(cache.outcomes(longWatches(85))).containsOnly(NO_NODE));
       cache.cut();
       rig.runFor(ofMillis(100));
     }

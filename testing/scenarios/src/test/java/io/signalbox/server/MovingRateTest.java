@@ -3,6 +3,7 @@ package io.signalbox.server;
 import static io.signalbox.server.Client.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -12,7 +13,9 @@ class MovingRateTest extends WithOperator {
   private static final int SECONDS = 30;
 
   @Test
-  @ExpectedToFail("It leaves each server before its share there has grown.")
+  @ExpectedToFail(
+      value = "It leaves each server before its share there has grown.",
+      withExceptions = KnownBug.class)
   void thoughItGoesOnAfterFifteenRequests() {
     int servers = 3;
     int rate = 100;
@@ -28,6 +31,7 @@ class MovingRateTest extends WithOperator {
       }
     }
 
-    assertThat((double) writes / SECONDS / rate).isBetween(0.8, 1.2);
+    double share = (double) writes / SECONDS / rate;
+    KnownBug.showsIn(() -> assertThat(share).isBetween(0.8, 1.2));
   }
 }

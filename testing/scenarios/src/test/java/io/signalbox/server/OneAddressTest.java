@@ -4,6 +4,7 @@ import static io.signalbox.server.Client.exists;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.config.ClientLimits;
 import io.signalbox.server.config.MemoryShares;
@@ -15,7 +16,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What the clients of one address can take of a server. */
 class OneAddressTest extends WithOperator {
   @Test
-  @ExpectedToFail("The memory for watches is shared by session, and not by address.")
+  @ExpectedToFail(
+      value = "The memory for watches is shared by session, and not by address.",
+      withExceptions = KnownBug.class)
   void itsManySessionsLeaveRoomForAnothersWatches() {
     ServerSettings usual = ServerSettings.DEFAULTS;
     ClientLimits small = usual.limits().withMemory(new MemoryShares(64 << 20, 64 << 10, 64 << 20));
@@ -28,12 +31,16 @@ class OneAddressTest extends WithOperator {
     Client modest = clientAt("10.0.0.2");
     modest.connect(0);
 
-    assertThat(modest.outcomes(Client.times(5, i -> exists("/lock-" + i, true))))
-        .containsOnly(ErrorCode.NO_NODE);
+    KnownBug.showsIn(
+        () ->
+            assertThat(modest.outcomes(Client.times(5, i -> exists("/lock-" + i, true))))
+                .containsOnly(ErrorCode.NO_NODE));
   }
 
   @Test
-  @ExpectedToFail("No limit counts a login, or a list of watches.")
+  @ExpectedToFail(
+      value = "No limit counts a login, or a list of watches.",
+      withExceptions = KnownBug.class)
   void itsLoginsStayWithinItsLimit() {
     limit(address("10.0.0.0/8"), 10, 10, 1000, 0);
     Client greedy = clientAt("10.0.0.1");
@@ -41,6 +48,6 @@ class OneAddressTest extends WithOperator {
     IntStream.range(0, 2000).forEach(_ -> greedy.send(Client.auth("digest", "ann:secret")));
     rig.runFor(ofSeconds(2));
 
-    assertThat(greedy.frames.size()).isLessThan(200);
+    KnownBug.showsIn(() -> assertThat(greedy.frames.size()).isLessThan(200));
   }
 }

@@ -16,6 +16,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.List;
@@ -77,9 +78,9 @@ class ParentWriteTest {
   @Test
   @ExpectedToFail(
       value = "An expiry that has no time to spare does not give way",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void amongExpiriesWhileACommitTakesASecond() {
-    assertThat(client.hasReply(setAmongExpiries(ofMillis(500)))).isTrue();
+    KnownBug.showsIn(() -> assertThat(client.hasReply(setAmongExpiries(ofMillis(500)))).isTrue());
   }
 
   @Test

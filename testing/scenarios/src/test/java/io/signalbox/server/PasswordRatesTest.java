@@ -9,6 +9,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,11 +31,13 @@ class PasswordRatesTest extends WithOperator {
   }
 
   @Test
-  @ExpectedToFail("Past 32 passwords of one address, the others share a rate.")
+  @ExpectedToFail(
+      value = "Past 32 passwords of one address, the others share a rate.",
+      withExceptions = KnownBug.class)
   void evenIfTheyComeFromHerOwnAddress() {
     spend(logIn("10.0.0.1", 0, madeUp(0)));
 
-    assertThat(writesAtOnce(logIn("10.0.0.1", 0, "right"))).isTrue();
+    KnownBug.showsIn(() -> assertThat(writesAtOnce(logIn("10.0.0.1", 0, "right"))).isTrue());
   }
 
   @Test

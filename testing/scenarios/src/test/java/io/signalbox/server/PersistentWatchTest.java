@@ -13,6 +13,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.wireclient.Op;
@@ -216,27 +217,29 @@ class PersistentWatchTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Only a reply confirms an event", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Only a reply confirms an event", withExceptions = KnownBug.class)
   void anIdleClientIsNotToldAgainWhatItHadLongAgo() {
-    assertThat(eventsLongAfter(1, 0)).containsExactly("DELETED /a/b");
+    KnownBug.showsIn(() -> assertThat(eventsLongAfter(1, 0)).containsExactly("DELETED /a/b"));
   }
 
   @Test
-  @ExpectedToFail(value = "Likewise", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Likewise", withExceptions = KnownBug.class)
   void norIsOneInACrowd() {
-    assertThat(eventsLongAfter(1, 20)).containsExactly("DELETED /a/b");
+    KnownBug.showsIn(() -> assertThat(eventsLongAfter(1, 20)).containsExactly("DELETED /a/b"));
   }
 
   @Test
-  @ExpectedToFail(value = "Likewise", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Likewise", withExceptions = KnownBug.class)
   void norMoreThanTheLastOfAThousandEvents() {
-    assertThat(eventsLongAfter(1000, 0)).hasSizeLessThan(210).endsWith("DELETED /a/b");
+    KnownBug.showsIn(
+        () -> assertThat(eventsLongAfter(1000, 0)).hasSizeLessThan(210).endsWith("DELETED /a/b"));
   }
 
   @Test
-  @ExpectedToFail(value = "Likewise", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Likewise", withExceptions = KnownBug.class)
   void norMoreThanThoseInACrowd() {
-    assertThat(eventsLongAfter(1000, 20)).hasSizeLessThan(210).endsWith("DELETED /a/b");
+    KnownBug.showsIn(
+        () -> assertThat(eventsLongAfter(1000, 20)).hasSizeLessThan(210).endsWith("DELETED /a/b"));
   }
 
   private List<String> eventsLongAfter(int sets, int others) {
@@ -250,12 +253,12 @@ class PersistentWatchTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Only a reply confirms an event", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Only a reply confirms an event", withExceptions = KnownBug.class)
   void aListenerThatGetsAnEventNowAndThenIsToldAgainOnlyThoseOfTheLastMinutes() {
     watcher.must(addWatch("/a", true));
     setOnceAMinute();
 
-    assertThat(eventsAtAReconnect()).hasSizeLessThanOrEqualTo(4);
+    KnownBug.showsIn(() -> assertThat(eventsAtAReconnect()).hasSizeLessThanOrEqualTo(4));
   }
 
   private void setOnceAMinute() {
@@ -327,7 +330,7 @@ class PersistentWatchTest {
   @Test
   @ExpectedToFail(
       value = "No client confirms an event, so what is in doubt is sent again",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void anEventThatHadArrivedIsNotRepeated() {
     watcher.must(addWatch("/a", true));
     writer.must(set("/a/b", "v"));
@@ -336,7 +339,7 @@ class PersistentWatchTest {
     watcher.cut();
     watcher.connect(2);
     watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a/b");
+    KnownBug.showsIn(() -> assertThat(watcher.events()).containsExactly("DATA_CHANGED /a/b"));
   }
 
   @Test

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.signalbox.contract.Restart;
 import io.signalbox.data.cutover.Move;
 import io.signalbox.data.standby.Standby;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.recovery.ColdStartRecovery;
 import io.signalbox.server.recovery.TransferFailure;
@@ -101,14 +102,14 @@ class PromotionAndLossTest {
   @Test
   @ExpectedToFail(
       value = "To a primary, a promoted standby that is cut off looks like a dead one",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void norDoesItServeUntilThen() {
     regions.force(Duration.ZERO);
     regions.primary.runFor(ofSeconds(60));
 
     int write = old.send(create("/late", PERSISTENT));
     regions.primary.runFor(ofSeconds(3));
-    assertThat(old.hasReply(write)).isFalse();
+    KnownBug.showsIn(() -> assertThat(old.hasReply(write)).isFalse());
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.signalbox.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.OpCode;
 import io.signalbox.server.auth.SaslExchange;
@@ -211,11 +212,11 @@ class RequiredLoginTest {
   @Test
   @ExpectedToFail(
       value = "kazoo 2.8 sends the same bytes as Java, which is promised ZooKeeper's error",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void anOldKazooIsRefusedWithAnErrorThatItKnows() {
     ErrorCode error = rig.connect(0).call(Client.get("/", false)).error();
 
-    assertThat(error).isEqualTo(error.older());
+    KnownBug.showsIn(() -> assertThat(error).isEqualTo(error.older()));
   }
 
   private Client shortHandshake() {

@@ -3,6 +3,7 @@ package io.signalbox.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.OpCode;
@@ -216,7 +217,7 @@ class SaslTest {
   @Test
   @ExpectedToFail(
       value = "A dead process's kernel closes its sockets",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void norWhenItCrashes() {
     Client kazoo = new Client(rig, 10_000);
     kazoo.connect(0);
@@ -225,7 +226,7 @@ class SaslTest {
 
     rig.runFor(Duration.ofSeconds(3));
 
-    assertThat(kazoo.isConnected()).isTrue();
+    KnownBug.showsIn(() -> assertThat(kazoo.isConnected()).isTrue());
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.signalbox.contract.Restart;
 import io.signalbox.contract.Store;
 import io.signalbox.contract.Transaction;
 import io.signalbox.data.cutover.SetBackRecovery;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.runtime.Release;
 import io.signalbox.server.schema.cluster.StoredFormat;
@@ -69,14 +70,14 @@ class SetBackStoreTest {
   @Test
   @ExpectedToFail(
       value = "A loss of less than a lease looks like a store in which nothing has happened",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aClientIsNotLeftBelievingInALockThatWentWhenTheKeysWereSetBack() {
     Client holder = rig.connect(0);
     List<Mutation> backup = backUp();
     holder.must(create("/lock", EPHEMERAL));
 
     if (holder.connect(restore(backup))) {
-      holder.must(get("/lock", false));
+      KnownBug.showsIn(() -> holder.must(get("/lock", false)));
     }
   }
 
@@ -118,14 +119,16 @@ class SetBackStoreTest {
   @Test
   @ExpectedToFail(
       value = "A snapshot of a whole disk looks like that disk after a loss of power",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void noNameComesAgainAfterASnapshotIsPutBack() {
     List<Mutation> disk = backUp();
     disk.add(new Restart(rig.store.newestVersion()).sign(1));
     String given = rig.connect(0).call(create("/n-", Client.SEQUENTIAL)).path();
 
-    assertThat(rig.connect(restore(disk)).call(create("/n-", Client.SEQUENTIAL)).path())
-        .isGreaterThan(given);
+    KnownBug.showsIn(
+        () ->
+            assertThat(rig.connect(restore(disk)).call(create("/n-", Client.SEQUENTIAL)).path())
+                .isGreaterThan(given));
   }
 
   @Test

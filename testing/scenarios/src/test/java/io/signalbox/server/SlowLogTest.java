@@ -13,6 +13,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.auth.PasswordCheck;
 import io.signalbox.server.inspect.Inspector;
@@ -117,7 +118,7 @@ class SlowLogTest extends WithOperator {
   @Test
   @ExpectedToFail(
       value = "A call that a limit holds behind one that is under way seems to wait for that one",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aLimitIsBlamedThoughItHasRoomAgainAfterEachCommit() {
     limit(path("/b"), 150, 0, 0, 0);
     Client limited = rig.connect(0);
@@ -127,7 +128,8 @@ class SlowLogTest extends WithOperator {
     }
     rig.runFor(ofSeconds(3));
 
-    assertThat(slowest().requests().getFirst().cause()).isEqualTo(Cause.LIMIT);
+    KnownBug.showsIn(
+        () -> assertThat(slowest().requests().getFirst().cause()).isEqualTo(Cause.LIMIT));
   }
 
   @Test

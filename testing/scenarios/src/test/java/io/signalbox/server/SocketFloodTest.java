@@ -10,6 +10,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.runtime.Link;
 import java.time.Duration;
@@ -63,7 +64,10 @@ class SocketFloodTest {
     }
 
     rig.await(() -> !observer.events().isEmpty());
-    assertThat(rig.now().minus(owner.lastSent)).isLessThanOrEqualTo(TIMEOUT.plusSeconds(5));
+    KnownBug.showsIn(
+        () ->
+            assertThat(rig.now().minus(owner.lastSent))
+                .isLessThanOrEqualTo(TIMEOUT.plusSeconds(5)));
   }
 
   /** Else a live client's next handshake would not have been read when its session is due. */
@@ -81,7 +85,7 @@ class SocketFloodTest {
   @Test
   @ExpectedToFail(
       value = "The deadline runs from when the handshake is read",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void evenIfItsHandshakeWaitsForMostOfItsTimeout() {
     aClientThatDiesMeanwhileLosesItsLockInTime(9600, true);
   }
@@ -178,14 +182,14 @@ class SocketFloodTest {
   @Test
   @ExpectedToFail(
       value = "No server has heard of it when its session is due",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void andOneWhoseFirstHandshakeWaitsForLongerThanThat() {
     flood(TIMEOUT.plusSeconds(3));
 
     owner.beginToConnect(FLOODED);
     rig.runFor(TIMEOUT.plusSeconds(4));
 
-    observer.must(exists("/lock", false));
+    KnownBug.showsIn(() -> observer.must(exists("/lock", false)));
   }
 
   /** What the server's socket has no room for stays in the client's, until the first is read. */
@@ -203,7 +207,7 @@ class SocketFloodTest {
   @Test
   @ExpectedToFail(
       value = "That rest looks just like the next request of a live client",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aDeadClientThatSentMuchBehindItsHandshakeLosesItsLockInTime() {
     flood(ofSeconds(4));
     Duration died = rig.now();
@@ -212,7 +216,8 @@ class SocketFloodTest {
     owner.send(get("/lock", false));
 
     rig.await(() -> !observer.events().isEmpty());
-    assertThat(rig.now().minus(died)).isLessThanOrEqualTo(TIMEOUT.plusSeconds(5));
+    KnownBug.showsIn(
+        () -> assertThat(rig.now().minus(died)).isLessThanOrEqualTo(TIMEOUT.plusSeconds(5)));
   }
 
   @Test
@@ -276,7 +281,7 @@ class SocketFloodTest {
   @Test
   @ExpectedToFail(
       value = "Only replies keep a silent client's lease going",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void ifItOwnsNothingItIsAnsweredWithinItsTimeout() {
     observer.pinging = false;
     int xid = beginSlowCall(observer);
@@ -284,7 +289,7 @@ class SocketFloodTest {
     rig.runFor(TIMEOUT.minusSeconds(1));
     rig.store.setPartialOutage(_ -> false, _ -> false);
 
-    assertThat(observer.reply(xid).error()).isEqualTo(ErrorCode.OK);
+    KnownBug.showsIn(() -> assertThat(observer.reply(xid).error()).isEqualTo(ErrorCode.OK));
   }
 
   private int beginSlowCall(Client client) {

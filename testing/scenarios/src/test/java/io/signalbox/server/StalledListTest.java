@@ -5,6 +5,7 @@ import static io.signalbox.server.Client.set;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,22 +21,25 @@ class StalledListTest extends MovingWatcher {
   }
 
   @Test
-  @ExpectedToFail(value = "Two pings are taken for no list", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Two pings are taken for no list", withExceptions = KnownBug.class)
   void andBeforeTheReadThatShowsTheChange() {
     int read = readAndListBehindTwoPings();
 
-    assertThat(watcher.transcript()).containsSubsequence("DATA_CHANGED /a", "reply " + read);
+    KnownBug.showsIn(
+        () ->
+            assertThat(watcher.transcript())
+                .containsSubsequence("DATA_CHANGED /a", "reply " + read));
   }
 
   /** Until the other's list, its server cannot tell it from that one. */
   @Test
-  @ExpectedToFail(value = "It waits for two pings", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "It waits for two pings", withExceptions = KnownBug.class)
   void aClientThatHasHadItsEventIsAnsweredAtOnce() {
     watchLike(Library.GO);
     int read = readAfterAChangeAndAMove();
     rig.runFor(ofSeconds(2));
 
-    assertThat(watcher.hasReply(read)).isTrue();
+    KnownBug.showsIn(() -> assertThat(watcher.hasReply(read)).isTrue());
   }
 
   @Test

@@ -15,6 +15,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.OpCode;
 import io.signalbox.server.config.ClientLimits;
@@ -222,7 +223,7 @@ class TakingTurnsTest {
   @Test
   @ExpectedToFail(
       value = "After a reconnect, calls wait until the replay has caught up",
-      withExceptions = LockStays.class)
+      withExceptions = KnownBug.class)
   void soIsOneThatHasReconnected() {
     writer.must(create("/feed", PERSISTENT), create(LONG, PERSISTENT));
     Client listener = listeners(1).getFirst();
@@ -238,14 +239,8 @@ class TakingTurnsTest {
     stream(ofSeconds(10));
 
     assertThat(listener.isConnected()).isTrue();
-    if (writer.call(exists("/lock", false)).error() == ErrorCode.OK) {
-      throw new LockStays();
-    }
-  }
-
-  /** The failure that is expected, as opposed to one in setting it up. */
-  private static final class LockStays extends AssertionError {
-    private static final long serialVersionUID = 1;
+    KnownBug.showsIn(
+        () -> assertThat(writer.call(exists("/lock", false)).error()).isEqualTo(ErrorCode.NO_NODE));
   }
 
   /** A round of whole batches would take longer than a client waits. None of them pings. */

@@ -20,6 +20,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.server.report.ClientStats;
 import io.signalbox.server.rules.Rule;
@@ -283,14 +284,17 @@ class TenantLimitsTest extends WithOperator {
   }
 
   @Test
-  @ExpectedToFail("While a credit is owed, a release keeps its turn.")
+  @ExpectedToFail(
+      value = "While a credit is owed, a release keeps its turn.",
+      withExceptions = KnownBug.class)
   void norDoesItWaitForMoreThanASecond() {
     client.must(create("/first", EPHEMERAL), create("/second", EPHEMERAL));
     limit(TEAM, 10, 0, 0, 0);
     for (String lock : List.of("/first", "/second")) {
       IntStream.range(0, 25).forEach(_ -> client.send(SET));
 
-      assertThat(timeOf(() -> client.must(delete(lock)))).isLessThan(ofMillis(1100));
+      KnownBug.showsIn(
+          () -> assertThat(timeOf(() -> client.must(delete(lock)))).isLessThan(ofMillis(1100)));
     }
   }
 

@@ -11,6 +11,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.schema.sessions.ExpiryIndex;
 import java.time.Duration;
@@ -49,7 +50,7 @@ class ToldExpiredTest extends WithOperator {
   @Test
   @ExpectedToFail(
       value = "Its new session would find its old nodes",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void anEvictedHolderIsToldBeforeItsLockPassesOn() {
     for (int phase = 0; phase < 4000; phase += 400) {
       String lock = "/lock" + phase;
@@ -66,7 +67,7 @@ class ToldExpiredTest extends WithOperator {
         }
         patience = ofSeconds(2);
       } while (!holder.wasAnswered());
-      owner.must(exists(lock, false));
+      KnownBug.showsIn(() -> owner.must(exists(lock, false)));
 
       Client anew = rig.connect(0);
       if (phase % 800 == 0) {
@@ -165,7 +166,7 @@ class ToldExpiredTest extends WithOperator {
   @Test
   @ExpectedToFail(
       value = "Only Curator's names hold a listing back",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void whateverTheirNames() {
     assertThatANewSessionFindsNoneAfterALoad();
   }
@@ -178,7 +179,8 @@ class ToldExpiredTest extends WithOperator {
     Client anew = new Client(restored, (int) TIMEOUT.toMillis());
     anew.connect(0);
 
-    assertThat(anew.call(Client.list("/queue", false)).children()).isEmpty();
+    KnownBug.showsIn(
+        () -> assertThat(anew.call(Client.list("/queue", false)).children()).isEmpty());
   }
 
   @Test

@@ -12,6 +12,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.OpCode;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
@@ -223,9 +224,7 @@ class WatchListTest extends MovingWatcher {
 
   /** Stock Go sends the same if it has had the event, and its request cannot wait for ever. */
   @Test
-  @ExpectedToFail(
-      value = "A short piece is taken for the last",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "A short piece is taken for the last", withExceptions = KnownBug.class)
   void aRequestBehindAShortPieceFollowsALostEventHoweverLongTheLinkStalls() {
     String path = "/" + "x".repeat(100);
     watcher.likeGo = true;
@@ -245,14 +244,14 @@ class WatchListTest extends MovingWatcher {
     watcher.reply(firstPiece);
     watcher.must(secondPiece);
 
-    assertThat(watcher.transcript()).containsSequence("CREATED " + path, "reply " + read);
+    KnownBug.showsIn(
+        () ->
+            assertThat(watcher.transcript()).containsSequence("CREATED " + path, "reply " + read));
   }
 
   /** Its first piece is the whole list of a client that has had the event, and is owed the next. */
   @Test
-  @ExpectedToFail(
-      value = "A short piece is taken for the last",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "A short piece is taken for the last", withExceptions = KnownBug.class)
   void noPauseBetweenTinyPiecesEndsTheListIfAnEventWasLostOnItsWay() {
     watcher.must(get("/a", true), get("/b", true));
     watcher.stopReading();
@@ -265,7 +264,8 @@ class WatchListTest extends MovingWatcher {
     rig.runFor(ofMillis(400));
     watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
 
-    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b");
+    KnownBug.showsIn(
+        () -> assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b"));
   }
 
   @Test
@@ -534,7 +534,7 @@ class WatchListTest extends MovingWatcher {
   @Test
   @ExpectedToFail(
       value = "Go that lists in the same order twice is taken for Node.js",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void evenIfItDrawsTheSameOrderTwice() {
     beginOnASecondConnection(Library.GO, 0);
     watcher.outcomes(get("/a", true), get("/b", true), exists("/x", true));
@@ -546,7 +546,7 @@ class WatchListTest extends MovingWatcher {
     watcher.connect(0);
     listBehindARead(NONE);
 
-    assertThat(watcher.events()).isEmpty();
+    KnownBug.showsIn(() -> assertThat(watcher.events()).isEmpty());
   }
 
   private void listBehindARead(List<String> missing) {

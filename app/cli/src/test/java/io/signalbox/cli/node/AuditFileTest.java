@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.server.audit.AuditEvent;
 import io.signalbox.server.auth.Credentials;
 import java.io.File;
@@ -106,12 +107,14 @@ class AuditFileTest {
 
   /** A server sends the reply as soon as this call returns, and may then crash. */
   @Test
-  @ExpectedToFail("Lines wait in the heap for up to 50 ms.")
+  @ExpectedToFail(
+      value = "Lines wait in the heap for up to 50 ms.",
+      withExceptions = KnownBug.class)
   void aLineIsInTheFileBeforeAnyReplyCanFollowIt() {
     new AuditFile(file(), Long.MAX_VALUE, meters, "serverStart")
         .record(new AuditEvent.Ended(1, false));
 
-    assertThat(file()).content().contains("closeSession");
+    KnownBug.showsIn(() -> assertThat(file()).content().contains("closeSession"));
   }
 
   private Path file() {

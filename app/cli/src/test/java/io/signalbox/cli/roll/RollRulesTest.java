@@ -2,6 +2,7 @@ package io.signalbox.cli.roll;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.runtime.Address;
 import io.signalbox.server.inspect.ServerRestarts;
 import io.signalbox.server.inspect.ServerRestarts.Look;
@@ -49,14 +50,13 @@ class RollRulesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing tells it from a plain one",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "Nothing tells it from a plain one", withExceptions = KnownBug.class)
   void aCombinedNodeThatDoesNotSaySoIsHeldIfItHasTheOnlyCopy() {
     Server combined = server(0, null);
     var nodes = new Cohabitation(Statuses.ofLoneNode(), look(combined, server(1, "")));
 
-    assertThat(nodes.objectionOfStoreTo(new Node(false, combined.name()))).isPresent();
+    KnownBug.showsIn(
+        () -> assertThat(nodes.objectionOfStoreTo(new Node(false, combined.name()))).isPresent());
   }
 
   @Test

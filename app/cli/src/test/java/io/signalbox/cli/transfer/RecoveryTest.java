@@ -10,6 +10,7 @@ import io.signalbox.data.item.Item;
 import io.signalbox.data.snapshot.BackupNote;
 import io.signalbox.data.snapshot.BackupReader;
 import io.signalbox.data.snapshot.BackupWriter;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.server.recovery.CounterJump;
 import io.signalbox.server.schema.cluster.Margin;
 import io.signalbox.server.schema.cluster.Timeline;
@@ -177,7 +178,9 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("Nothing links two restores that share no directory, account or machine")
+  @ExpectedToFail(
+      value = "Nothing links two restores that share no directory, account or machine",
+      withExceptions = KnownBug.class)
   void aRestoreClearsOneWithWhichItSharesNothing() {
     checkThatARestoreClearsAnotherAccounts(directory.resolve("another-machine"));
   }
@@ -190,11 +193,13 @@ class RecoveryTest {
     first.leaveNote();
 
     var newer = new BackupNote(NOW, true, older.timeline());
-    assertThat(
-            plan(new Recovery(there, machine), ZXID + 1, newer, there, NOW)
-                .counterJump()
-                .counterMargin())
-        .isGreaterThan(first.counterJump().counterMargin());
+    KnownBug.showsIn(
+        () ->
+            assertThat(
+                    plan(new Recovery(there, machine), ZXID + 1, newer, there, NOW)
+                        .counterJump()
+                        .counterMargin())
+                .isGreaterThan(first.counterJump().counterMargin()));
   }
 
   @Test

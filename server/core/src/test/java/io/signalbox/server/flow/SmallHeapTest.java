@@ -3,6 +3,7 @@ package io.signalbox.server.flow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.Simulation;
 import java.time.Instant;
 import java.util.function.Predicate;
@@ -31,12 +32,14 @@ class SmallHeapTest {
   }
 
   @Test
-  @ExpectedToFail("Each room is sized by itself, and no batch is charged for what it reads.")
+  @ExpectedToFail(
+      value = "Each room is sized by itself, and no batch is charged for what it reads.",
+      withExceptions = KnownBug.class)
   void soDoAllKindsOfBatchTogether() {
     long writes = bytesOf(it -> it.tryWrite(1, 10, 500)) + bytesOf(it -> it.tryWrite(4, 10, 2000));
     long reads = bytesOf(it -> it.tryRead(1)) + bytesOf(it -> it.tryRead(4));
 
-    assertThat(writes + reads).isLessThan(HEAP_BYTES / 4);
+    KnownBug.showsIn(() -> assertThat(writes + reads).isLessThan(HEAP_BYTES / 4));
   }
 
   private long bytesOf(Predicate<Account> begins) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.server.lifecycle.ConnectionState.Action;
 import io.signalbox.server.lifecycle.ConnectionState.After;
 import io.signalbox.server.lifecycle.ConnectionState.CloseRequest;
@@ -100,11 +101,14 @@ class ConnectionStateTest {
     var run = new Run();
     run.take(new Step(Input.ATTACHED, 0, TEARS));
 
-    assertThat(run.take(new Step(reason, 5000, TEARS)).to).isNotEqualTo(Phase.CLOSED);
+    KnownBug.showsIn(
+        () -> assertThat(run.take(new Step(reason, 5000, TEARS)).to).isNotEqualTo(Phase.CLOSED));
   }
 
   @Test
-  @ExpectedToFail("To finish the frame would keep the memory that must be freed.")
+  @ExpectedToFail(
+      value = "To finish the frame would keep the memory that must be freed.",
+      withExceptions = KnownBug.class)
   void norDoesAWantOfMemory() {
     noOtherEndingTearsAFrameThatItsClientWouldKeep(Ending.OVER_BUDGET);
   }

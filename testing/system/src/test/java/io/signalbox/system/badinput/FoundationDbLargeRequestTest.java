@@ -3,7 +3,9 @@ package io.signalbox.system.badinput;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.system.LocalCluster;
 import io.signalbox.system.NeedsFoundationDb;
 import java.nio.file.Path;
@@ -31,7 +33,7 @@ class FoundationDbLargeRequestTest extends LargeRequestTest {
 
   /** Its conflicts fit only as ranges, which cover the znodes between its own. */
   @Test
-  @ExpectedToFail
+  @ExpectedToFail(withExceptions = KnownBug.class)
   void aFrameFullOfSmallSetsPassesBesideAWriter() throws Exception {
     setAllAtOnce("/busy", true);
   }
@@ -55,7 +57,8 @@ class FoundationDbLargeRequestTest extends LargeRequestTest {
             other, other.create(paths.get(12_345) + "x", null, OPEN_ACL_UNSAFE, PERSISTENT));
       }
 
-      client.multi(paths.stream().map(it -> Op.setData(it, new byte[] {1}, -1)).toList());
+      List<Op> sets = paths.stream().map(it -> Op.setData(it, new byte[] {1}, -1)).toList();
+      KnownBug.showsIn(() -> assertThatCode(() -> client.multi(sets)).doesNotThrowAnyException());
 
       assertThat(client.getData(paths.getLast(), false, null)).containsExactly(1);
     } finally {
