@@ -1,6 +1,7 @@
 package io.signalbox.runtime;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
@@ -58,6 +59,15 @@ public interface Loop extends Executor {
    * cannot see a long task, so a simulated loop counts these instead, and fails past a bound.
    */
   default void noteWork(int items) {}
+
+  /**
+   * Runs them inside this call, on as many threads as there are cores for. They are parts of one
+   * long task of this loop, and change nothing that another of them touches. They may call no loop.
+   * Another loop may call this for parts of its own task.
+   */
+  default void runSideBySide(List<Runnable> parts) {
+    parts.forEach(Runnable::run);
+  }
 
   /** Runs the task no sooner than {@code delay} from now, unless it is cancelled first. */
   Timer schedule(Duration delay, Runnable task);

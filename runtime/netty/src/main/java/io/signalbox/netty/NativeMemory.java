@@ -7,6 +7,7 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import io.netty.util.internal.PlatformDependent;
 import io.signalbox.runtime.Memory;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -45,6 +46,13 @@ public final class NativeMemory extends Memory {
 
   /** The compiler drops most checks of a constant segment. {@link #place} checks the bounds. */
   private static final MemorySegment PROCESS = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  static {
+    // Loading the classes of these later would discard all compiled code that touches the memory.
+    try (Arena confined = Arena.ofConfined()) {
+      confined.allocate(1).copyFrom(MemorySegment.ofArray(new byte[1]));
+    }
+  }
 
   private final MemorySegment all = reserve();
   private final long base = all.address();

@@ -3,6 +3,7 @@ package io.signalbox.store;
 import io.signalbox.runtime.Loop;
 import io.signalbox.store.protocol.NodeContext;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -44,6 +45,11 @@ final class DiskLoop implements Loop {
   @Override
   public void execute(Runnable task) {
     loop.execute(counted(task));
+  }
+
+  @Override
+  public void runSideBySide(List<Runnable> parts) {
+    loop.runSideBySide(parts);
   }
 
   @Override

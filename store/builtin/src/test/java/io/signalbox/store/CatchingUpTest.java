@@ -284,14 +284,9 @@ class CatchingUpTest {
     story.write(100);
     story.letPass(5000);
     cluster.crash();
-    cluster.restart();
     List<Integer> slow = List.of((quick + 1) % 3, (quick + 2) % 3);
-    for (int node : slow) {
-      cluster
-          .loops(node)
-          .computeIfAbsent("store-reads", _ -> cluster.process(node).newLoop())
-          .stall(Duration.ofSeconds(8));
-    }
+    slow.forEach(node -> cluster.slowDownApplying(node, 7_000));
+    cluster.restart();
     story.letPass(1500);
 
     assertThat(story.time(() -> story.write(1))).isLessThan(Duration.ofMillis(500));

@@ -28,6 +28,7 @@ public final class SimulatedDisk implements Disk {
   private final TreeMap<String, Contents> files = new TreeMap<>();
   private long capacityBytes = Long.MAX_VALUE;
   private long changesBeforeFailure = Long.MAX_VALUE;
+  private long readBytes;
   private long note;
   private long earlierNote;
   private Runnable onSync = () -> {};
@@ -140,6 +141,11 @@ public final class SimulatedDisk implements Disk {
   /** Whether there is such a file, and it has been appended to since it was last closed. */
   public boolean isBeingWritten(String name) {
     return files.get(name) instanceof Contents contents && contents.beingWritten;
+  }
+
+  /** Of all its files, ever. */
+  public long readBytes() {
+    return readBytes;
   }
 
   public long usedBytes() {
@@ -297,6 +303,7 @@ public final class SimulatedDisk implements Disk {
       if (offset + length > size) {
         throw new DiskException("a file ends before byte " + (offset + length));
       }
+      readBytes += length;
       return ByteBuffer.wrap(Arrays.copyOfRange(bytes, (int) offset, (int) offset + length));
     }
 

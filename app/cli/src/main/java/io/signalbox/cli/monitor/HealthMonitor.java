@@ -77,6 +77,11 @@ public final class HealthMonitor {
     counters.forEach(LoggedCounter::logGrowth);
   }
 
+  /** As {@link #keep} last found every role. */
+  public boolean isReady() {
+    return logged.values().stream().allMatch(Role.Readiness::isReady);
+  }
+
   private void logChange(Role role) {
     Role.Readiness now =
         role.readiness()

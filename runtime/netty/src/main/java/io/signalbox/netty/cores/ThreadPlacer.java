@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 
@@ -51,10 +52,24 @@ public final class ThreadPlacer {
    * @param share empty unless the process shares the machine with the rest of its cluster
    */
   public static void start(Function<String, Optional<Duration>> slices, Optional<CoreShare> share) {
-    Thread.ofPlatform().name("thread-placer").daemon().start(() -> run(slices, share));
+    start(slices, share, () -> true);
   }
 
-  private static void run(Function<String, Optional<Duration>> slices, Optional<CoreShare> share) {
+  /**
+   * The same for a process that takes any core until it has started: its share is for its usual
+   * work.
+   */
+  public static void start(
+      Function<String, Optional<Duration>> slices,
+      Optional<CoreShare> share,
+      BooleanSupplier hasStarted) {
+    Thread.ofPlatform().name("thread-placer").daemon().start(() -> run(slices, share, hasStarted));
+  }
+
+  private static void run(
+      Function<String, Optional<Duration>> slices,
+      Optional<CoreShare> share,
+      BooleanSupplier hasStarted) {
     try {
       // A start has better uses for the cores.
       Thread.sleep(INTERVAL);
@@ -63,7 +78,7 @@ public final class ThreadPlacer {
         boolean hasQuota = Runtime.getRuntime().availableProcessors() < all.cardinality();
         BitSet own = share.filter(_ -> !hasQuota).map(it -> it.among(all)).orElseGet(BitSet::new);
         for (var placer = new ThreadPlacer(kernel, slices, all, own); ; Thread.sleep(INTERVAL)) {
-          placer.look();
+          placer.look(hasStarted.getAsBoolean());
         }
       }
     } catch (InterruptedException _) {
@@ -71,7 +86,7 @@ public final class ThreadPlacer {
     }
   }
 
-  void look() {
+  void look(boolean mayConfine) {
     try {
       List<Long> threads = kernel.threads();
       loops.keySet().retainAll(Set.copyOf(threads));
@@ -83,7 +98,10 @@ public final class ThreadPlacer {
       judged = seen;
       seen = Set.copyOf(threads);
       if (!own.isEmpty()) {
-        decide(measure());
+        Confinement.Load load = measure();
+        if (mayConfine) {
+          decide(load);
+        }
       }
     } catch (IOException | UncheckedIOException failure) {
       // As when clients have taken every file descriptor.

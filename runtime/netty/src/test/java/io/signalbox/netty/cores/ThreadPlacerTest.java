@@ -54,14 +54,14 @@ class ThreadPlacerTest {
             name -> Optional.of(Duration.ofMillis(1)).filter(_ -> name.equals("placed-loop")),
             all,
             own);
-    placer.look();
-    placer.look();
+    placer.look(true);
+    placer.look(true);
 
     placer.decide(new Confinement.Load(3, 0, 0.5, 0.5));
     assertThat(List.of(kernel.cores(loop), kernel.cores(other))).containsExactly(own, all);
 
     // The loop only waits.
-    placer.look();
+    placer.look(true);
     assertThat(List.of(kernel.cores(loop), kernel.cores(other))).containsExactly(all, all);
   }
 

@@ -48,6 +48,11 @@ final class Segment {
   /** Whether it holds clients' data without a secret. */
   private final boolean isForgeable;
 
+  /** Where a scan has come to. */
+  private int scanned = START;
+
+  private boolean isTorn;
+
   Segment(String name, long number, long secret, Disk.File file) {
     this(name, number, secret, false, file);
   }
@@ -98,30 +103,32 @@ final class Segment {
   }
 
   /**
-   * Shows each record with its offset, and leaves them durable. It tells where the segment is torn,
-   * if it is, and changes nothing.
+   * Shows the next record with its offset, and tells whether there was one. It changes nothing.
    *
    * @param isLast only the last may lack its end, or have a torn one
    */
-  OptionalInt scan(boolean isLast, BiConsumer<Integer, ByteBuffer> records) {
-    if (isLast) {
-      // A killed process may have left some of it to the operating system.
-      file.sync();
-    }
-    int offset = START;
+  boolean scanNext(boolean isLast, BiConsumer<Integer, ByteBuffer> records) {
+    int offset = scanned;
     try {
-      for (ByteBuffer body = read(offset); body.hasRemaining(); body = read(offset)) {
-        int bytes = HEADER_BYTES + body.remaining();
-        records.accept(offset, body);
-        offset += bytes;
+      ByteBuffer body = read(offset);
+      if (!body.hasRemaining()) {
+        return false;
       }
+      scanned += HEADER_BYTES + body.remaining();
+      records.accept(offset, body);
+      return true;
     } catch (CorruptionException damage) {
       if (!isLast || provesSynced(offset)) {
         throw damage;
       }
-      return OptionalInt.of(offset);
+      isTorn = true;
+      return false;
     }
-    return OptionalInt.empty();
+  }
+
+  /** Where the scan has found it torn, if it has. */
+  OptionalInt tornAt() {
+    return isTorn ? OptionalInt.of(scanned) : OptionalInt.empty();
   }
 
   /** Cuts off a torn end, and ends the segment. */

@@ -418,11 +418,24 @@ final class Rejoin {
     }
     long whole =
         heard.stream().filter(it -> it.whole()).count() + (isVoter && log.isWhole() ? 1 : 0);
-    if (whole >= majority && ticks > HEIR_PATIENCE_TICKS && remembersAll()) {
+    boolean hasWaited =
+        ticks > HEIR_PATIENCE_TICKS || (heard.size() + 1 < voters.size() && areStarting(voters));
+    if (whole >= majority && hasWaited && remembersAll()) {
       return true;
     }
     return heard.size() + (isVoter ? 1 : 0) == voters.size()
         && (whole > voters.size() - majority || showsNewStore());
+  }
+
+  /** Whether those that have not answered are still reading their disks, and so lead nothing. */
+  private boolean areStarting(List<Integer> voters) {
+    return voters.stream()
+        .filter(it -> it != context.self() && !witnesses.contains(it))
+        .allMatch(
+            it ->
+                view.flatMap(heard -> heard.report(it))
+                    .filter(report -> report.order().equals(Report.Order.NONE))
+                    .isPresent());
   }
 
   /** Emptied disks look like a new store too, unless some node has seen an entry. */

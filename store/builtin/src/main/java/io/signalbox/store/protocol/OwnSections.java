@@ -29,6 +29,11 @@ public interface OwnSections {
   /** Begins to sync them all now, since the entry of this round waits for that. */
   void syncFor(long round);
 
+  /**
+   * An early entry has lacked one, so the next bundles will wait to hear that theirs are synced.
+   */
+  void onLacking();
+
   /** Keeps the sections of all later entries, whatever the checkpoints cover. */
   void keepAfter(long round);
 

@@ -272,18 +272,49 @@ final class Applier {
     }
     while (!loading) {
       lookahead.extend();
-      if (batchesUnderWay == MAX_BATCHES_UNDER_WAY) {
+      if (batchesUnderWay == MAX_BATCHES_UNDER_WAY || awaitsScan()) {
         break;
       }
       Position before = handedOn();
       List<ApplyStep> steps = lookahead.take(commitRound, MAX_BATCH_BYTES);
-      if (steps.isEmpty() && !subscriptions.hasNew()) {
+      if (!steps.isEmpty() || subscriptions.hasNew()) {
+        handOn(before, steps);
+      } else if (!scanOn()) {
         break;
       }
-      handOn(before, steps);
     }
     if (!loading) {
       fetcher.advance();
+    }
+  }
+
+  /** The scan of the sections has ended. */
+  void onScanned() {
+    if (!loading) {
+      openSections();
+      replan();
+      advance();
+    }
+  }
+
+  /** A node hears no peer during the scan, and so could not turn to copies if its memory filled. */
+  private boolean awaitsScan() {
+    Optional<SectionScan> scan =
+        sections.scan().filter(_ -> shards.usedBytes() > context.tuning().maxDataBytes());
+    scan.ifPresent(SectionScan::hurry);
+    return scan.isPresent();
+  }
+
+  /** Takes another piece, unless the replay waits for a section that the scan has passed. */
+  private boolean scanOn() {
+    return sections.scan().isPresent()
+        && lookahead.blocker(commitRound).filter(it -> sections.has(it.id)).isEmpty()
+        && sections.scan().get().take(lookahead::offerIfRoom);
+  }
+
+  private void openSections() {
+    if (hasReplayed() || !isAlone()) {
+      sections.open();
     }
   }
 
@@ -348,9 +379,7 @@ final class Applier {
         rows -> {
           batchesUnderWay--;
           applied = through;
-          if (hasReplayed() || !isAlone()) {
-            sections.open();
-          }
+          openSections();
           newcomers.push(rows);
           advance();
         });

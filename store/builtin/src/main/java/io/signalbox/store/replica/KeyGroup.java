@@ -2,6 +2,7 @@ package io.signalbox.store.replica;
 
 import io.signalbox.contract.Key;
 import io.signalbox.runtime.Invariant;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,25 @@ final class KeyGroup {
       seek(Long.MAX_VALUE);
     }
     return path[depth];
+  }
+
+  /** Adds some rows of a checkpoint, which come after all that it has. */
+  void restore(byte[] rows, int offset, int length) {
+    if (exists) {
+      append(rows, offset, length);
+    } else {
+      path[0].create(pages.owner(owner), tag, name, length);
+      path[0].fill(rows, offset, length);
+      exists = true;
+    }
+  }
+
+  private void append(byte[] rows, int offset, int length) {
+    int keyBytes = PackedRows.keyBytesOf(ByteBuffer.wrap(rows).getInt(offset));
+    key.set(rows, offset + PackedRows.HEADER_BYTES, keyBytes);
+    seek(0);
+    MemoryPage page = makeRoom(length, 0, 0);
+    page.memory.put(page.splice(length, 0), rows, offset, length);
   }
 
   /**

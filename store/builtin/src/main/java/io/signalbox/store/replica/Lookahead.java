@@ -136,7 +136,10 @@ final class Lookahead {
         }
       }
 
-      for (int i = 0; i < step.carried.size() && step.lacking > 0; i++) {
+      // Until its scan ends, nobody can tell whether the log lacks these.
+      for (int i = 0;
+          i < step.carried.size() && step.lacking > 0 && sections.scan().isEmpty();
+          i++) {
         Section section = Section.of(step.carried.get(i), hasher);
         // A peer may have been sent an early entry without its sections, and ask for them.
         if (offer(section) && !sections.isCongested()) {
@@ -169,14 +172,20 @@ final class Lookahead {
     return part != null;
   }
 
+  /** The same for one that nobody has asked for, and that it can find again if it holds enough. */
+  void offerIfRoom(Section section) {
+    if (lacking.get(section.id()) instanceof ApplyStep.Part part && hasRoomFor(part)) {
+      offer(section);
+    }
+  }
+
   boolean lacksAny() {
     return !lacking.isEmpty();
   }
 
   /** In the order of the log. While it holds enough, only what the first incomplete step lacks. */
   Stream<ApplyStep.Part> lacking() {
-    return lacking.values().stream()
-        .takeWhile(part -> bytes < MAX_BYTES_WITH_FETCHED || part.step() == incomplete.getFirst());
+    return lacking.values().stream().takeWhile(this::hasRoomFor);
   }
 
   /** The section that stands between the node and a committed entry, if one does. */
@@ -214,6 +223,10 @@ final class Lookahead {
   boolean hasFew() {
     return complete.size() <= FEW_TRANSACTIONS
         && complete.stream().mapToInt(ApplyStep::transactions).sum() <= FEW_TRANSACTIONS;
+  }
+
+  private boolean hasRoomFor(ApplyStep.Part part) {
+    return bytes < MAX_BYTES_WITH_FETCHED || part.step() == incomplete.getFirst();
   }
 
   private void fill(ApplyStep.Part part, Section section) {

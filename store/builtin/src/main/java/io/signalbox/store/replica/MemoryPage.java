@@ -70,6 +70,13 @@ final class MemoryPage extends PackedRows {
     open(block);
   }
 
+  /** Gives a page that has just been created a checkpoint's rows, for which it has room. */
+  void fill(byte[] rows, int offset, int length) {
+    memory.put(start, rows, offset, length);
+    memory.putLong(address + SIZES, memory.getLong(address + SIZES) + length);
+    show(start, length, 0);
+  }
+
   /** Shows the rows as they were at the end of a round. After this it may only be searched. */
   MemoryPage at(long round) {
     if (round() > round) {

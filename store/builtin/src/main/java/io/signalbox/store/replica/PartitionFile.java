@@ -79,12 +79,7 @@ final class PartitionFile {
       in.get(name.array, 0, name.length);
       group.open(partition, PageIndex.tagOf(hasher.hashOfGroup(name.array, 0, name.length)));
       int size = Codec.skip(in, Integer.MAX_VALUE);
-      int start = in.arrayOffset() + in.position() - size;
-      int keyBytes = PackedRows.keyBytesOf(in.getInt(in.position() - size));
-      group.key.set(in.array(), start + PackedRows.HEADER_BYTES, keyBytes);
-      group.seek(0);
-      MemoryPage page = group.makeRoom(size, 0, 0);
-      page.memory.put(page.splice(size, 0), in.array(), start, size);
+      group.restore(in.array(), in.arrayOffset() + in.position() - size, size);
     }
     partition.savedBytes = partition.size().dataBytes();
   }

@@ -1,5 +1,7 @@
 package io.signalbox.store.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.runtime.Memory;
 import io.signalbox.store.protocol.Section;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +67,7 @@ final class Prefetch {
       touch(lines, 2 * count);
       count = findPages(count);
       fetchPages(count);
-      count = descend(accesses, count);
+      count = descend(accesses, count, partitions);
     }
   }
 
@@ -114,14 +116,15 @@ final class Prefetch {
   }
 
   /** Goes on with those that have come to a branch, and tells how many have. */
-  private int descend(Access[] accesses, int count) {
+  private int descend(Access[] accesses, int count, @Nullable Partition[] partitions) {
     int left = 0;
     for (int i = 0; i < count; i++) {
       // The end of a long log is likely to be in the cache.
       if (page.open(addresses[i]).isBranch() && !accesses[items[i]].isAppend) {
         accesses[items[i]].copyKey(pages.group.key);
         page.chooseLink(pages.group.key);
-        add(left++, items[i], page.owner(), page.link(page.from));
+        Partition owner = requireNonNull(partitions[accesses[items[i]].partition]);
+        add(left++, items[i], owner, page.link(page.from));
       }
     }
     return left;

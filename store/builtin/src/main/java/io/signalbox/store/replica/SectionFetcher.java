@@ -213,6 +213,8 @@ final class SectionFetcher {
     if (sections.has(head.id)) {
       state = State.READING;
       sections.findMany(parts.stream().map(part -> part.id).toList(), this::onRead);
+    } else if (sections.scan().isPresent()) {
+      state = State.IDLE;
     } else {
       ask(head, parts);
     }

@@ -13,11 +13,9 @@ import io.signalbox.store.protocol.LookupFormat;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.Position;
 import io.signalbox.store.protocol.Rounds;
-import io.signalbox.store.protocol.Section;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,10 +25,11 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,15 +62,6 @@ final class Shard {
   private final AtomicLong unsentBytes;
   private final boolean[] isOwn;
 
-  /**
-   * By one more than the partition of a run, the round after which it concerns this shard. Half of
-   * what a node replays is in its checkpoints already.
-   */
-  private final long[] concernsAfter;
-
-  /** The numbers of such runs, in a part of a section. */
-  private final int[] picked = new int[256];
-
   /** By number, with null for those that are not loaded here. */
   private final @Nullable Partition[] partitions;
 
@@ -80,13 +70,13 @@ final class Shard {
   /** The checkpoints and copies that are being read from it, and some that have ended. */
   private final List<PartitionFile> readers = new ArrayList<>();
 
-  private final Pages pages;
+  private final Slabs slabs;
+  private final List<Lane> lanes = new ArrayList<>();
   private final Prefetch prefetch;
 
-  /** The first so many of these are the next runs to apply. */
-  private final Run[] window = Stream.generate(Run::new).limit(Prefetch.WINDOW).toArray(Run[]::new);
+  /** For the partitions of all the lanes. */
+  private final RunWindow window;
 
-  private int runCount;
   private final ShardWatches watches = new ShardWatches();
 
   /** Buffers for answers, which the links give back from their own loops. */
@@ -119,12 +109,18 @@ final class Shard {
     static final Usage NONE = new Usage(0, 0, 0);
   }
 
+  /**
+   * Some of its partitions, with memory of their own, so that a load or a replay can have a thread
+   * for each lane. See journal/decisions/store/replaying-on-every-core.md.
+   */
+  private record Lane(boolean[] isOwn, Pages pages, RunWindow window) {}
+
   /** Lookups of one frame whose versions have not been reached. */
   private record Waiting(ClientHandle caller, List<Lookup> lookups, long sinceNanos) {}
 
   /** What has come of a partition that is being copied, and the writes to it since that began. */
   private final class Copy {
-    final Tape missed = new Tape(pages.slabs);
+    final Tape missed = new Tape(slabs);
     @Nullable Partition partition;
   }
 
@@ -134,39 +130,50 @@ final class Shard {
       AtomicLong unsentBytes,
       KeyHasher hasher,
       int partitionCount,
+      int laneCount,
       IntPredicate owns) {
     this.loop = loop;
-    this.pages = new Pages(slabs);
-    this.prefetch = pages.prefetch;
+    this.slabs = slabs;
     this.hasher = hasher;
     this.unsentBytes = unsentBytes;
     this.partitions = new Partition[partitionCount];
     this.isOwn = new boolean[partitionCount];
-    this.concernsAfter = new long[partitionCount + 1];
-    for (int number = 0; number < partitionCount; number++) {
-      isOwn[number] = owns.test(number);
-      concernsAfter[number + 1] = isOwn[number] ? 0 : Long.MAX_VALUE;
+    int[] own = IntStream.range(0, partitionCount).filter(owns).toArray();
+    for (int lane = 0; lane < laneCount; lane++) {
+      boolean[] isInLane = new boolean[partitionCount];
+      for (int i = lane; i < own.length; i += laneCount) {
+        isOwn[own[i]] = true;
+        isInLane[own[i]] = true;
+      }
+      Pages pages = new Pages(slabs);
+      lanes.add(
+          new Lane(
+              isInLane, pages, new RunWindow(pages.prefetch, partitions, isInLane, this::apply)));
     }
+    this.prefetch = lanes.getFirst().pages.prefetch;
+    this.window = new RunWindow(prefetch, partitions, isOwn, this::apply);
   }
 
   Loop loop() {
     return loop;
   }
 
-  /** Then notes what the new tails find, of those logs that lie here. */
+  /**
+   * Then notes what the new tails find, of those logs that lie here.
+   *
+   * @param isLarge whether the steps are worth a thread for each lane
+   */
   void apply(
       List<ApplyStep> steps,
+      boolean isLarge,
       Position through,
       List<TailCursor> cursors,
       Map<TailCursor, TailCursor.Found> tails) {
-    for (ApplyStep step : steps) {
-      for (ApplyStep.Part part : step.parts) {
-        collect(step, part);
-      }
-    }
-    applyWindow();
-    for (int i = 0; i < window.length && window[i].bytes != Access.NOTHING; i++) {
-      window[i].close();
+    // Watches are all that the lanes would change together.
+    if (isLarge && watches.isEmpty()) {
+      inEachLane(lane -> lane.window.apply(steps));
+    } else {
+      window.apply(steps);
     }
     applied = through;
     for (TailCursor cursor : cursors) {
@@ -189,15 +196,22 @@ final class Shard {
 
   private void tidy() {
     long aliveRound = Rounds.oldestAlive(applied.round());
-    pages.tidy(aliveRound);
     long missedBytes = 0;
     for (Copy copy : copies.values()) {
       missedBytes += copy.missed.usedBytes();
     }
-    long bytes = pages.usedBytes();
-    long pinnedBytes = Math.min(bytes, pages.pinnedBytes(aliveRound));
+    long bytes = 0;
+    long pinnedBytes = 0;
+    boolean isFreeing = false;
+    for (Lane lane : lanes) {
+      lane.pages.tidy(aliveRound);
+      long used = lane.pages.usedBytes();
+      bytes += used;
+      pinnedBytes += Math.min(used, lane.pages.pinnedBytes(aliveRound));
+      isFreeing |= lane.pages.isFreeing();
+    }
     usage = new Usage(bytes - pinnedBytes, pinnedBytes, missedBytes);
-    if (pages.isFreeing() && !isTidyDue) {
+    if (isFreeing && !isTidyDue) {
       isTidyDue = true;
       loop.execute(
           () -> {
@@ -214,26 +228,48 @@ final class Shard {
   /** Replaces its partitions with their checkpoints. */
   void load(Disk disk) {
     IntStream.range(0, partitions.length).forEach(this::drop);
-    do {
-      pages.tidy(Long.MAX_VALUE);
-    } while (pages.isFreeing());
     applied = Position.START;
-    loaded = new Loaded(new TreeMap<>(), new ArrayList<>());
     Set<String> names = Set.copyOf(disk.list());
+    Map<Integer, CorruptionException> damage = new ConcurrentSkipListMap<>();
+    inEachLane(lane -> load(disk, names, lane, damage));
+    loaded = new Loaded(new TreeMap<>(), List.copyOf(damage.values()));
+    damage.keySet().forEach(number -> loaded.files.put(number, Position.START));
     for (int number = 0; number < partitions.length; number++) {
-      if (isOwn[number] && names.contains(PartitionFile.name(number))) {
-        try {
-          Partition partition = PartitionFile.load(disk, number, pages, hasher);
-          partitions[number] = partition;
-          concernsAfter[number + 1] = partition.firstRound;
-          loaded.files.put(number, partition.first);
-        } catch (CorruptionException damage) {
-          loaded.damage.add(damage);
-          loaded.files.put(number, Position.START);
-        }
+      if (partitions[number] instanceof Partition partition) {
+        setFirstRound(number, partition.firstRound);
+        loaded.files.put(number, partition.first);
       }
     }
     tidy();
+  }
+
+  private void load(
+      Disk disk, Set<String> names, Lane lane, Map<Integer, CorruptionException> damage) {
+    do {
+      lane.pages.tidy(Long.MAX_VALUE);
+    } while (lane.pages.isFreeing());
+    for (int number = 0; number < partitions.length; number++) {
+      if (lane.isOwn[number] && names.contains(PartitionFile.name(number))) {
+        try {
+          partitions[number] = PartitionFile.load(disk, number, lane.pages, hasher);
+        } catch (CorruptionException found) {
+          damage.put(number, found);
+        }
+      }
+    }
+  }
+
+  private void inEachLane(Consumer<Lane> work) {
+    loop.runSideBySide(lanes.stream().<Runnable>map(lane -> () -> work.accept(lane)).toList());
+  }
+
+  private Lane laneOf(int number) {
+    return lanes.stream().filter(lane -> lane.isOwn[number]).findFirst().orElseThrow();
+  }
+
+  private void setFirstRound(int number, long round) {
+    window.setFirstRound(number, round);
+    laneOf(number).window.setFirstRound(number, round);
   }
 
   /** Of each partition that it owns, loaded or not. */
@@ -258,7 +294,7 @@ final class Shard {
     if (partitions[number] instanceof Partition partition) {
       partition.release();
       partitions[number] = null;
-      concernsAfter[number + 1] = 0;
+      setFirstRound(number, 0);
       watches.returnAll();
     }
     tidy();
@@ -274,7 +310,7 @@ final class Shard {
     if (copies.get(number) instanceof Copy copy) {
       for (ByteBuffer block : blocks) {
         if (copy.partition == null) {
-          copy.partition = new Partition(pages, PartitionFile.positionIn(block));
+          copy.partition = new Partition(laneOf(number).pages, PartitionFile.positionIn(block));
         } else {
           PartitionFile.restore(copy.partition, block, hasher);
         }
@@ -295,7 +331,7 @@ final class Shard {
 
   void create(int number) {
     drop(number);
-    partitions[number] = new Partition(pages, Position.START);
+    partitions[number] = new Partition(laneOf(number).pages, Position.START);
   }
 
   Optional<PartitionFile> snapshot(int number, long leastRound, int blockBytes) {
@@ -345,52 +381,6 @@ final class Shard {
   void forget(ClientHandle caller) {
     waiting.removeIf(calls -> calls.caller == caller);
     watches.cancelAll(caller);
-  }
-
-  private void collect(ApplyStep step, ApplyStep.Part part) {
-    Section section = part.section.orElseThrow();
-    BitSet aborted = part.bundle.aborted();
-    long round = step.round();
-    long versionstamp = step.versionstampOf(part.bundle);
-    for (int first = 0; first < section.runCount(); first += picked.length) {
-      for (int k = 0, count = pick(section, first, round); k < count; k++) {
-        int i = picked[k];
-        int number = section.partition(i);
-        int each = Math.max(0, number);
-        do {
-          // A wide clear is in every section, and must not reach a later write of another's.
-          if (isOwn[each] && part.isFor(each, number == Section.EVERY_PARTITION)) {
-            Run run = window[runCount];
-            run.partition = each;
-            run.hash = section.groupHash(i);
-            run.round = round;
-            int transaction = run.open(section.bytes(), section.start(i), versionstamp);
-            if (!aborted.get(transaction) && ++runCount == Prefetch.WINDOW) {
-              applyWindow();
-            }
-          }
-        } while (number == Section.EVERY_PARTITION && ++each < partitions.length);
-      }
-    }
-  }
-
-  /** It has no branch, which the processor would guess wrong for each run. */
-  private int pick(Section section, int first, long round) {
-    int count = 0;
-    for (int i = first, end = Math.min(section.runCount(), first + picked.length); i < end; i++) {
-      picked[count] = i;
-      count += (int) ((concernsAfter[section.partition(i) + 1] - round) >>> (Long.SIZE - 1));
-    }
-    prefetch.fetchRuns(section, picked, count);
-    return count;
-  }
-
-  private void applyWindow() {
-    prefetch.fetch(window, 0, runCount, partitions);
-    for (int i = 0; i < runCount; i++) {
-      apply(window[i]);
-    }
-    runCount = 0;
   }
 
   private void apply(Run run) {

@@ -62,6 +62,10 @@ final class ShardWatches {
     }
   }
 
+  boolean isEmpty() {
+    return byKey.isEmpty();
+  }
+
   /** Null if none can be on a group with this tag, so that its keys need not be put together. */
   @Nullable ShardWatches on(int tag) {
     return counts[slotOf(tag)] > 0 ? this : null;

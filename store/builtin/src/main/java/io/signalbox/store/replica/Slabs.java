@@ -17,7 +17,7 @@ final class Slabs {
   static final int GRAIN_BYTES = 16;
 
   /** A large slab suits large pages, but each size of page leaves a part of one unused. */
-  private static final int SLABS_PER_REGION = 32;
+  private static final int SLABS_PER_REGION = 64;
 
   final int slabBytes;
   final Memory memory;

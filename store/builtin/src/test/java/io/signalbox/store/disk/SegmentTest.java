@@ -16,7 +16,8 @@ class SegmentTest {
     segment.file.append(ByteBuffer.allocate(4 << 20));
 
     assertThat(segment.isUnused()).isTrue();
-    assertThat(segment.scan(true, (_, _) -> {})).hasValue(Segment.START);
+    assertThat(segment.scanNext(true, (_, _) -> {})).isFalse();
+    assertThat(segment.tornAt()).hasValue(Segment.START);
   }
 
   @Test
@@ -27,7 +28,7 @@ class SegmentTest {
       segment.file.append(ByteBuffer.allocate(2 * Segment.SEARCHED_BYTES - before));
       segment.append(ByteBuffer.allocate(bodyBytes), segment.file.size());
 
-      assertThatThrownBy(() -> segment.scan(true, (_, _) -> {}))
+      assertThatThrownBy(() -> segment.scanNext(true, (_, _) -> {}))
           .isInstanceOf(CorruptionException.class);
     }
   }

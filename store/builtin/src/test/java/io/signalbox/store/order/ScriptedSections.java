@@ -30,6 +30,9 @@ final class ScriptedSections implements OwnSections {
   }
 
   @Override
+  public void onLacking() {}
+
+  @Override
   public void syncFor(long round) {}
 
   @Override

@@ -26,7 +26,12 @@ import org.junit.jupiter.api.Test;
 class SectionLogTest {
   private final Simulation simulation = new Simulation(1);
   private final Loop loop = simulation.newProcess().newLoop();
-  private final WriteAheadLog.Loops loops = new WriteAheadLog.Loops(loop, loop, loop, loop);
+
+  /** It has a simulation of its own, so that the other can go on in the middle of its task. */
+  private final Simulation ofTheDisk = new Simulation(2);
+
+  private final WriteAheadLog.Loops loops =
+      new WriteAheadLog.Loops(loop, ofTheDisk.newProcess().newLoop(), loop, loop);
   private final SplittableRandom random = new SplittableRandom(1);
   private final SimulatedDisk disk = new SimulatedDisk(random);
 
@@ -38,9 +43,8 @@ class SectionLogTest {
   void itLeavesTheParsingToThePeer() {
     SectionLog sections = afterACrash();
     List<ByteBuffer> sent = new ArrayList<>();
-    loop.execute(() -> sections.recover(true));
-    loop.execute(() -> sections.findFrames(List.of(Section.idOf(hold)), sent::addAll));
-    simulation.runFor(Duration.ofSeconds(1));
+    recover(sections, () -> sections.findFrames(List.of(Section.idOf(hold)), sent::addAll));
+    runBoth();
 
     assertThat(sent).containsExactly(hold.encode());
   }
@@ -54,9 +58,26 @@ class SectionLogTest {
           loop.execute(() -> sections.syncFor(1));
           simulation.runFor(Duration.ofMillis(1));
         });
-    sections.recover(true);
+    recover(sections, () -> {});
+    runBoth();
 
     assertThat(sections.has(Section.idOf(hold))).isTrue();
+  }
+
+  private void runBoth() {
+    for (int turn = 0; turn < 10; turn++) {
+      simulation.runFor(Duration.ofMillis(100));
+      ofTheDisk.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  /** With no replay, which would parse the section. */
+  private void recover(SectionLog sections, Runnable done) {
+    loop.execute(
+        () -> {
+          sections.recover(true, () -> {}, done);
+          sections.scan().orElseThrow().hurry();
+        });
   }
 
   /** The last process has logged one section, and has not ended its segment. */
@@ -64,7 +85,7 @@ class SectionLogTest {
     var wal = new WriteAheadLog("sections", disk, loops, 1 << 20, () -> {});
     wal.append(hold.encode());
     loop.execute(wal::sync);
-    simulation.runFor(Duration.ofSeconds(1));
+    runBoth();
 
     var member = new Member(0, new Address("store", 1), "", true, false);
     Layout layout = Planner.first(List.of(member), 3, 1);

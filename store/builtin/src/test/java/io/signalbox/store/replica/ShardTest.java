@@ -53,6 +53,7 @@ class ShardTest {
           unsentBytes,
           WholeKeys.HASHER,
           1,
+          1,
           _ -> true);
   private long round;
   private long loads;
@@ -218,7 +219,7 @@ class ShardTest {
     Position position = new Position(1, round);
     ApplyStep step = new ApplyStep(Entry.of(position, List.of(bundle), false), SETS, 0);
     step.new Part(bundle, section.id(), List.of()).section = Optional.of(section);
-    shard.apply(List.of(step), position, List.of(), Map.of());
+    shard.apply(List.of(step), false, position, List.of(), Map.of());
     shard.afterApply();
   }
 
