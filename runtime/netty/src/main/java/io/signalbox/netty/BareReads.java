@@ -6,6 +6,7 @@ import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * leaves.
  *
  * <p>It finds all such links before it reads any, so that the processor fetches them side by side.
+ *
+ * <p>A socket that waits only for input is triggered by edge, which spares the kernel a second look
+ * at it after each read. Netty counts on being told again of what it has left, so such a socket is
+ * armed anew whenever Netty has had it.
  */
 final class BareReads implements IoHandler {
   private static final EpollIoEvent INPUT = () -> EpollIoOps.EPOLLIN;
@@ -50,7 +55,7 @@ final class BareReads implements IoHandler {
     if (registering != null && handle instanceof EpollIoHandle channel) {
       Handle own = new Handle(channel, registering);
       own.registration = netty.register(own);
-      return own.registration;
+      return own;
     }
     return netty.register(handle);
   }
@@ -70,8 +75,8 @@ final class BareReads implements IoHandler {
         prefetch(i, Math.min(ready.size(), i + LinkOutput.PREFETCHED_AT_ONCE));
       }
       Handle handle = ready.get(i);
-      if (!handle.link.readBare() && requireNonNull(handle.registration).isValid()) {
-        handle.channel.handle(handle.registration, INPUT);
+      if (!handle.link.readBare() && handle.isValid()) {
+        handle.leaveToNetty(INPUT);
       }
     }
     ready.clear();
@@ -113,10 +118,13 @@ final class BareReads implements IoHandler {
     return netty.isCompatible(type);
   }
 
-  private final class Handle implements EpollIoHandle {
+  private final class Handle implements EpollIoHandle, IoRegistration {
     private final EpollIoHandle channel;
     private final NettyLink link;
     private @Nullable IoRegistration registration;
+
+    /** What it is armed for, or null while it is triggered by level. */
+    private @Nullable EpollIoOps edge;
 
     Handle(EpollIoHandle channel, NettyLink link) {
       this.channel = channel;
@@ -129,8 +137,43 @@ final class BareReads implements IoHandler {
       if (((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN)) {
         ready.add(this);
       } else {
-        channel.handle(registration, event);
+        leaveToNetty(event);
       }
+    }
+
+    void leaveToNetty(IoEvent event) {
+      channel.handle(this, event);
+      if (edge != null && isValid() && fd().isOpen()) {
+        requireNonNull(registration).submit(edge);
+      }
+    }
+
+    @Override
+    public long submit(IoOps wanted) {
+      EpollIoOps ops = (EpollIoOps) wanted;
+      // Once the peer's end is no longer reported, it could hide behind a short read.
+      boolean awaitsOnlyInput =
+          ops.contains(EpollIoOps.EPOLLIN)
+              && ops.contains(EpollIoOps.EPOLLRDHUP)
+              && !ops.contains(EpollIoOps.EPOLLOUT);
+      edge = awaitsOnlyInput ? ops.with(EpollIoOps.EPOLLET) : null;
+      return requireNonNull(registration).submit(edge == null ? ops : edge);
+    }
+
+    @Override
+    @SuppressWarnings("TypeParameterUnusedInFormals") // It is Netty's signature.
+    public <T> T attachment() {
+      return requireNonNull(registration).attachment();
+    }
+
+    @Override
+    public boolean isValid() {
+      return requireNonNull(registration).isValid();
+    }
+
+    @Override
+    public boolean cancel() {
+      return requireNonNull(registration).cancel();
     }
 
     @Override

@@ -256,7 +256,7 @@ abstract sealed class LinkOutput implements Link permits NettyLink {
       int taken = 0;
       int sent = 0;
       if (bare != null && isFirst && tls == null) {
-        taken = bare.send(run, start, start + bytes);
+        taken = bare.sendAddress(loop.sendBuffer().address(), start, start + bytes);
         sent = taken;
       } else if (bare != null && isFirst && tls != null && tls.mayEncrypt()) {
         ByteBuffer frames = run.slice(start, bytes);

@@ -1,6 +1,7 @@
 package io.signalbox.netty;
 
 import io.signalbox.runtime.Link;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,7 @@ final class SendBuffer {
   private static final int MAX_BYTES_WITH_BODIES = 32 * 1024;
 
   private final ByteBuffer bytes = ByteBuffer.allocateDirect(CAPACITY_BYTES);
+  private final long address = MemorySegment.ofBuffer(bytes).address();
   private final List<LinkOutput> senders = new ArrayList<>();
   private final Executor loop;
   private final Runnable sendAll = this::sendAll;
@@ -77,6 +79,11 @@ final class SendBuffer {
   /** Nobody may move its position or its limit. */
   ByteBuffer bytes() {
     return bytes;
+  }
+
+  /** Of those bytes. To find it out for each call would take a call back into the JVM. */
+  long address() {
+    return address;
   }
 
   SendBuffer append(ByteBuffer part) {
