@@ -185,9 +185,7 @@ record LocalPlan(int firstPort, String javaOptions, List<Slot> slots, List<Slot>
     } else if (slot.kind == Kind.STORE) {
       return Optional.of(CoreShare.STORE);
     }
-    return servers.size() == slots.size()
-        ? Optional.empty()
-        : Optional.of(CoreShare.ofServer(servers.indexOf(slot), servers.size()));
+    return servers.size() == slots.size() ? Optional.empty() : Optional.of(CoreShare.SERVERS);
   }
 
   List<Address> addresses(Kind kind) {

@@ -13,15 +13,13 @@ public record CoreShare(double from, double to) {
   /** On fewer cores than this the parts would be too coarse. */
   private static final int MIN_CORES = 24;
 
+  /** With a part for each, one thread that stayed on any of its cores would slow a whole server. */
+  public static final CoreShare SERVERS = new CoreShare(0, SERVERS_END);
+
   public static final CoreShare CLIENTS = new CoreShare(SERVERS_END, CLIENTS_END);
 
   /** The nodes share one part, since any of them may come to lead. */
   public static final CoreShare STORE = new CoreShare(CLIENTS_END, 1);
-
-  /** For the server with that index, from zero. */
-  public static CoreShare ofServer(int index, int servers) {
-    return new CoreShare(SERVERS_END * index / servers, SERVERS_END * (index + 1) / servers);
-  }
 
   /** Reads what {@link #toString} wrote. */
   public static CoreShare parse(String text) {

@@ -9,7 +9,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -28,12 +27,10 @@ class ThreadPlacerTest {
     cores.set(0, 32);
     cores.clear(5);
     List<BitSet> shares =
-        Stream.concat(
-                IntStream.range(0, 4).mapToObj(index -> CoreShare.ofServer(index, 4)),
-                Stream.of(CoreShare.CLIENTS, CoreShare.STORE))
+        Stream.of(CoreShare.SERVERS, CoreShare.CLIENTS, CoreShare.STORE)
             .map(share -> CoreShare.parse(share.toString()).among(cores))
             .toList();
-    assertThat(shares).map(BitSet::cardinality).containsExactly(4, 4, 4, 4, 9, 6);
+    assertThat(shares).map(BitSet::cardinality).containsExactly(16, 9, 6);
     assertThat(shares.stream().flatMapToInt(BitSet::stream).toArray())
         .containsExactly(cores.stream().toArray());
     assertThat(CoreShare.STORE.among(cores.get(0, 16)).isEmpty()).isTrue();
