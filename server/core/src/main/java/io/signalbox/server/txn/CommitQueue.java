@@ -8,6 +8,7 @@ import io.signalbox.server.flow.Lane;
 import io.signalbox.server.flow.Turn;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.tree.SequenceReservation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,12 @@ final class CommitQueue implements GroupCommit.Listener {
 
   /** A store that takes dependent commits one by one would carry less with more, smaller groups. */
   private static final int MAX_SERIAL_GROUPS = 3;
+
+  /** With less work than is worth a group, so many begin in the time of a commit at most. */
+  private static final int GROUPS_A_COMMIT = 4;
+
+  /** And a store that commits within this time gets one after the other. */
+  private static final long MIN_GAP_NANOS = Duration.ofMillis(10).toNanos();
 
   /** One of many groups has at most so many times the work that is worth a group. */
   private static final int MAX_GROUP_FACTOR = 4;
@@ -61,6 +68,10 @@ final class CommitQueue implements GroupCommit.Listener {
 
   private boolean mayBeFollowed;
 
+  /** When the last group began. */
+  private long begunNanos;
+
+  private boolean isTimerSet;
   private boolean isActive;
   private @Nullable Turn turn;
   private @Nullable RetryPolicy retryPolicy;
@@ -86,7 +97,31 @@ final class CommitQueue implements GroupCommit.Listener {
         && need == null
         && waiting.size() == runner.tuning.decideAheadWorks()) {
       runner.loop.execute(this::runAhead);
+    } else {
+      runAheadInTime();
     }
+  }
+
+  /** Over a slow store, even a little work is worth a group once the last has had a start. */
+  private void runAheadInTime() {
+    if (mayBeFollowed && !isTimerSet && couldRunAhead()) {
+      isTimerSet = true;
+      runner.loop.schedule(
+          Duration.ofNanos(Math.max(0, nanosUntilNextGroup())),
+          () -> {
+            isTimerSet = false;
+            runAhead();
+          });
+    }
+  }
+
+  private boolean couldRunAhead() {
+    return need == null && !waiting.isEmpty() && runner.store.overlapsDependentCommits();
+  }
+
+  private long nanosUntilNextGroup() {
+    long gapNanos = Math.max(MIN_GAP_NANOS, runner.commitTime().nanos() / GROUPS_A_COMMIT);
+    return begunNanos + gapNanos - runner.loop.nowNanos();
   }
 
   private void awaitTurn() {
@@ -116,6 +151,7 @@ final class CommitQueue implements GroupCommit.Listener {
     var next =
         new Gathering(
             runner, retryPolicy == null ? maxWorks : Math.min(maxWorks, retryPolicy.maxWorks()));
+    begunNanos = key == null ? 0 : runner.loop.nowNanos();
     int count = 0;
     while (count < waiting.size() && next.add(waiting.get(count))) {
       count++;
@@ -142,7 +178,7 @@ final class CommitQueue implements GroupCommit.Listener {
     if (last != null
         && mayBeFollowed
         && groups < (overlaps ? MAX_GROUPS : MAX_SERIAL_GROUPS)
-        && waiting.size() >= enough) {
+        && (waiting.size() >= enough || (couldRunAhead() && nanosUntilNextGroup() <= 0))) {
       runner.meters.ahead().increment();
       last.follower = beginGroup(false, overlaps ? MAX_GROUP_FACTOR * enough : Integer.MAX_VALUE);
       if (last.pending() == null) {
@@ -217,6 +253,8 @@ final class CommitQueue implements GroupCommit.Listener {
   private void runAheadSoon() {
     if (waiting.size() >= runner.tuning.decideAheadWorks()) {
       runner.loop.execute(this::runAhead);
+    } else {
+      runAheadInTime();
     }
   }
 
