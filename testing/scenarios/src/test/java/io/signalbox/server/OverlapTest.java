@@ -17,7 +17,9 @@ import io.signalbox.server.config.MemoryShares;
 import io.signalbox.server.config.ServerSettings;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,29 @@ class OverlapTest {
     rig.await(() -> client.frames.size() == 3);
 
     assertThat(client.frames.stream().map(Client.Frame::zxid).toList()).isSorted();
+  }
+
+  /**
+   * The read ahead of it came in time to be answered at that write's version. They read no rows,
+   * since a page that comes short is read afresh anyway.
+   */
+  @Test
+  void aReadThatComesWhileAWriteIsUnderWayIsAsFreshAsAny() {
+    rig.server(0).handles().forEach(it -> it.setExtraDelay(ofMillis(200)));
+    Op read = exists("/missing", false);
+    client.send(read);
+    client.send(read);
+    int write = client.send(set("/a", "1"));
+    client.send(read);
+    Map<Integer, Long> leastZxids = new HashMap<>();
+    while (!client.hasReply(write)) {
+      long zxid = other.call(set("/b", "")).zxid();
+      leastZxids.put(client.send(read), zxid);
+      rig.runFor(ofMillis(100));
+    }
+
+    leastZxids.forEach(
+        (xid, zxid) -> assertThat(client.reply(xid).zxid()).isGreaterThanOrEqualTo(zxid));
   }
 
   /** Such a batch is not overlapped at all. */

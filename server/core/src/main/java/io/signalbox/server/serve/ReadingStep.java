@@ -73,7 +73,11 @@ final class ReadingStep extends Step implements ReadStep {
       // Either version is fresh enough, since both came after the calls did.
       start(Math.max(version, session.cursor()), false);
     } else {
-      end(version, session.connection.admitReplies(calls, replies));
+      List<Reply> admitted = session.connection.admitReplies(calls, replies);
+      if (admitted.size() < replies.size()) {
+        session.requireFreshStep();
+      }
+      end(version, admitted);
     }
   }
 

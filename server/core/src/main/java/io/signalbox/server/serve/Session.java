@@ -11,18 +11,23 @@ import io.signalbox.server.schema.events.ChangeFeeds;
 import io.signalbox.server.schema.keys.Watch;
 import io.signalbox.server.schema.sessions.BatchId;
 import io.signalbox.server.schema.sessions.Sessions;
+import io.signalbox.server.txn.EarlyTrip;
 import io.signalbox.server.txn.ReadRunner;
 import io.signalbox.server.watch.SessionIdentity;
 import io.signalbox.server.watch.WatchClient;
 import io.signalbox.server.watch.Watcher;
+import io.signalbox.server.write.BatchResult;
 import io.signalbox.server.write.Batching;
 import io.signalbox.server.write.LivenessHint;
+import io.signalbox.server.write.ReadAhead;
 import io.signalbox.server.write.Router;
 import io.signalbox.server.write.WriteBatch;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves one session on one connection. It makes its client's oldest calls a {@link Step}, as far
@@ -39,7 +44,9 @@ import java.util.function.BiFunction;
  *
  * <p>Only a single call overlaps, and only another single call. A session that has more waiting
  * gains more from batches. Also, a longer batch may be executed only in part, and the batch behind
- * it would then overtake the rest.
+ * it would then overtake the rest. Such a session saves trips in two other ways. Reads that were
+ * waiting when its last step began need no fresh version, and the writes behind them are
+ * {@linkplain ReadAhead read for} in the same trip.
  */
 public final class Session extends StepQueue implements CallHandler {
   /** Only a small request overlaps, which needs no share of the loop's room for work. */
@@ -66,8 +73,11 @@ public final class Session extends StepQueue implements CallHandler {
   private final Router router;
 
   private final Watcher watcher;
-  private final Batching batching;
+  final Batching batching;
   private final Lease lease;
+
+  /** Whether the rows of the writes behind the last step's reads have been sent for. */
+  private boolean hasReadAhead;
 
   /** The connection has its lease. */
   public Session(
@@ -83,7 +93,7 @@ public final class Session extends StepQueue implements CallHandler {
     this.epoch = lease.epoch();
     this.bigReceipts = handshake.sessionId() == 0 ? 0 : 0b11;
     this.batching =
-        new Batching(
+        router.newBatching(
             Math.min(
                 context.settings().tuning().batchCalls(),
                 context.store().versionstamps().maxSlots()));
@@ -115,6 +125,7 @@ public final class Session extends StepQueue implements CallHandler {
 
   @Override
   void noteAllAnswered(Request request, Reply reply) {
+    batching.noteCaughtUp();
     router.prefetcher().noteAnswered(id, request, reply, cursor());
   }
 
@@ -231,13 +242,11 @@ public final class Session extends StepQueue implements CallHandler {
       serveOther(call);
       return;
     }
-    List<Call> calls =
-        connection.admit(
-            connection.callCount() == 1
-                ? List.of(call)
-                : batching.next(connection.calls(), connection));
+    ReadAhead.Rows rows = hasReadAhead ? router.readAhead().claim(id, call) : null;
+    hasReadAhead = false;
+    List<Call> calls = connection.admit(rows == null ? nextBatch(call) : rows.calls());
     if (!calls.isEmpty()) {
-      serve(calls);
+      serve(calls, rows == null ? null : rows.trip());
     } else if (connection.refusal() instanceof Check.Refusal refusal) {
       refuse(call, refusal.error());
       if (refusal.isFatal()) {
@@ -246,18 +255,25 @@ public final class Session extends StepQueue implements CallHandler {
     }
   }
 
-  private void serve(List<Call> calls) {
+  private List<Call> nextBatch(Call oldest) {
+    return connection.callCount() == 1
+        ? List.of(oldest)
+        : batching.next(connection.calls(), connection);
+  }
+
+  /** Unless it is null, the trip has set out for the rows of these calls. */
+  private void serve(List<Call> calls, @Nullable EarlyTrip early) {
     List<Watch> asked = watchesAskedFor(calls);
     int together = asked.isEmpty() ? calls.size() : countTogether(calls);
     if (together < calls.size()) {
-      serve(Batching.first(together, calls));
+      serve(Batching.first(together, calls), early);
       return;
     }
     ErrorCode room = asked.isEmpty() ? ErrorCode.OK : watcher.checkRoomFor(asked);
     if (room == ErrorCode.OK) {
-      serve(calls, asked);
+      serve(calls, asked, early);
     } else if (calls.size() > 1) {
-      serve(Batching.firstAlone(calls));
+      serve(Batching.firstAlone(calls), early);
     } else if (!watcher.beginToMakeRoom()) {
       answerAfresh(calls.getFirst(), Reply.refusal(room));
     }
@@ -277,17 +293,43 @@ public final class Session extends StepQueue implements CallHandler {
     return calls.size();
   }
 
-  private void serve(List<Call> calls, List<Watch> asked) {
+  private void serve(List<Call> calls, List<Watch> asked, @Nullable EarlyTrip early) {
     List<Watch> unstored = asked.isEmpty() ? asked : watcher.subscribe(asked);
     if (isWrite(calls)) {
-      begin(new WritingStep(this, calls, true)).start(subscribing(unstored));
-    } else if (unstored.isEmpty()) {
-      begin(new ReadingStep(this, calls)).start(ReadRunner.FRESH, !asked.isEmpty());
-    } else {
+      WritingStep writing = begin(new WritingStep(this, calls, true));
+      noteFreshStep();
+      if (calls.size() > 1) {
+        batching.noteBegun(cursor());
+      }
+      writing.start(subscribing(unstored), early);
+      return;
+    }
+    ReadingStep reading = begin(new ReadingStep(this, calls));
+    if (!unstored.isEmpty()) {
       // The subscription depends on no node, so it cannot conflict with a writer. The version of
       // its commit is fresh enough to read at.
-      ReadingStep reading = begin(new ReadingStep(this, calls));
-      WritingStep.commit(this, subscribing(unstored), version -> reading.start(version, false));
+      noteFreshStep();
+      WritingStep.commit(this, subscribing(unstored), version -> readAt(version, reading, false));
+    } else if (isCursorFreshFor(calls.size())) {
+      // Changes up to the watermark may have passed by a watch that was not set.
+      readAt(Math.max(cursor(), context.tail().watermark()), reading, !asked.isEmpty());
+    } else {
+      noteFreshStep();
+      reading.start(ReadRunner.FRESH, !asked.isEmpty());
+    }
+  }
+
+  /** Reads at a version that is fresh enough, and in the same trip for the writes behind. */
+  private void readAt(long version, ReadingStep reading, boolean rearms) {
+    int reads = reading.calls.size();
+    reading.start(version, rearms);
+    if (connection.callCount() > reads && router.readAhead().hasRoom()) {
+      Iterator<Call> behind = connection.calls();
+      for (int i = 0; i < reads; i++) {
+        behind.next();
+      }
+      List<Call> calls = batching.next(behind, connection);
+      hasReadAhead = isWrite(calls) && router.readAhead().send(id, calls, version);
     }
   }
 
@@ -348,11 +390,12 @@ public final class Session extends StepQueue implements CallHandler {
   }
 
   /** A batch of so many calls has been executed, at least in part. */
-  void noteExecuted(int parity, int calls, List<Reply> replies) {
+  void noteExecuted(int parity, int calls, BatchResult.Executed result) {
+    List<Reply> replies = result.replies();
     int bit = 1 << parity;
     bigReceipts = Sessions.isBigReceipt(replies) ? bigReceipts | bit : bigReceipts & ~bit;
-    if (calls > 1) {
-      batching.noteExecuted(calls, replies.size());
+    if (calls > 0) {
+      batching.noteExecuted(calls, replies.size(), result.firstZxid());
     }
   }
 

@@ -32,6 +32,13 @@ abstract class StepQueue {
   private @Nullable Runnable secondsTurn;
 
   private long cursor;
+
+  /** How many calls its connection had taken when the last fresh step began. */
+  private long callsAtStart;
+
+  /** The same for the last that has ended. */
+  private long seenCalls;
+
   private boolean isIdle = true;
 
   StepQueue(Connection connection) {
@@ -61,6 +68,21 @@ abstract class StepQueue {
 
   final boolean isIdle() {
     return isIdle;
+  }
+
+  /** The step that has just begun, with none before it, will commit or read at a fresh version. */
+  final void noteFreshStep() {
+    callsAtStart = connection.answeredCalls() + connection.callCount();
+  }
+
+  /** A read that a {@link Check} has held back must see whatever it has waited for. */
+  final void requireFreshStep() {
+    callsAtStart = 0;
+  }
+
+  /** Whether the cursor includes all that was committed before so many of the oldest calls came. */
+  final boolean isCursorFreshFor(int calls) {
+    return connection.answeredCalls() + calls <= seenCalls;
   }
 
   /** The step under way if there is just one, and it serves one of the two calls that wait. */
@@ -141,6 +163,7 @@ abstract class StepQueue {
       }
     }
     if (connection.isOpen()) {
+      seenCalls = callsAtStart;
       advanceTo(version);
       for (int i = 0; i < replies.size(); i++) {
         answer(step.calls.get(i), firstZxid + i * zxidsApart, replies.get(i));

@@ -1,14 +1,15 @@
 package io.signalbox.server.serve;
 
 import io.signalbox.protocol.Call;
+import io.signalbox.server.txn.EarlyTrip;
 import io.signalbox.server.write.BatchResult;
 import io.signalbox.server.write.Batching;
 import io.signalbox.server.write.LivenessHint;
-import io.signalbox.server.write.Route;
 import io.signalbox.server.write.WriteBatch;
 import io.signalbox.server.write.WriteListener;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A step that commits a write batch. */
 class WritingStep extends Step implements WriteListener {
@@ -35,15 +36,19 @@ class WritingStep extends Step implements WriteListener {
       void end(BatchResult.Executed result) {
         done.accept(result.version());
       }
-    }.submit(upkeep);
+    }.submit(upkeep, null);
   }
 
-  /** Starts the oldest step, as soon as there is room for it. */
-  final void start(WriteBatch.Upkeep upkeep) {
+  /**
+   * Starts the oldest step, as soon as there is room for it.
+   *
+   * @param early has set out for its rows, unless it is null
+   */
+  final void start(WriteBatch.Upkeep upkeep, @Nullable EarlyTrip early) {
     int bytes = Batching.weightBytes(calls);
     int nodes = Batching.namedNodes(calls);
     if (session.connection.tryWrite(calls.size(), nodes, bytes)) {
-      submit(upkeep);
+      submit(upkeep, early);
     } else {
       session.connection.awaitWrite(calls.size(), nodes, bytes, count -> submitLate(count, upkeep));
     }
@@ -52,11 +57,11 @@ class WritingStep extends Step implements WriteListener {
   private void submitLate(int count, WriteBatch.Upkeep upkeep) {
     keepFirst(count);
     session.connection.charge(StageMarks.ADMISSION, session.connection.nowNanos());
-    submit(upkeep);
+    submit(upkeep, null);
   }
 
-  final void submit(WriteBatch.Upkeep upkeep) {
-    session.router().submit(newBatch(upkeep), this, this);
+  final void submit(WriteBatch.Upkeep upkeep, @Nullable EarlyTrip early) {
+    session.router().submit(newBatch(upkeep), this, this, early);
   }
 
   /** Makes one attempt while another step is under way, and any more in its turn. */
@@ -96,10 +101,15 @@ class WritingStep extends Step implements WriteListener {
   }
 
   /** Its owner tells no times. All that it took beyond the usual commit was its wait there. */
-  private void timeAtOwner() {
-    long sentNanos = session.connection.nowNanos() - session.context.commitTime().nanos();
-    session.connection.charge(StageMarks.CONTENTION, sentNanos);
-    session.connection.mark(StageMarks.COMMIT, sentNanos);
+  @Override
+  public final void metOwner(boolean hasCommitted) {
+    if (hasCommitted && isTimed()) {
+      long sentNanos = session.connection.nowNanos() - session.context.commitTime().nanos();
+      session.connection.charge(StageMarks.CONTENTION, sentNanos);
+      session.connection.mark(StageMarks.COMMIT, sentNanos);
+    } else {
+      conflicted();
+    }
   }
 
   @Override
@@ -108,11 +118,13 @@ class WritingStep extends Step implements WriteListener {
   }
 
   @Override
+  public final boolean isAnothers(long zxid) {
+    return session.batching.isAnothers(zxid);
+  }
+
+  @Override
   public final void executed(BatchResult.Executed result) {
-    session.noteExecuted(parity, calls.size(), result.replies());
-    if (result.route() instanceof Route.Owned && isTimed()) {
-      timeAtOwner();
-    }
+    session.noteExecuted(parity, calls.size(), result);
     if (hasTurn) {
       session.connection.finishWrite();
     }

@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
  * committed at the trip's version like any other, so the store checks all that it relies on.
  */
 public final class EarlyTrip {
-  private final TransactionRunner runner;
   private final ReadTrip trip;
   private final Consumer<Wants> rows;
   private @Nullable UnitOfWork work;
+  private Runnable instead = () -> {};
   private boolean hasEnded;
   private boolean hasFailed;
 
@@ -21,7 +21,6 @@ public final class EarlyTrip {
    * @param rows asks for what the work will, and is run again when that has come
    */
   public EarlyTrip(TransactionRunner runner, long version, Consumer<Wants> rows) {
-    this.runner = runner;
     this.rows = rows;
     this.trip = new ReadTrip(runner, version, Map.of());
   }
@@ -35,9 +34,14 @@ public final class EarlyTrip {
     }
   }
 
-  /** As {@link TransactionRunner#submitShared}, which gets the work if this trip will not do. */
-  public void submit(UnitOfWork expected) {
+  /**
+   * Gives the work a transaction of its own.
+   *
+   * @param instead runs if this trip will not do, perhaps inside this call
+   */
+  public void submit(UnitOfWork expected, Runnable instead) {
     work = expected;
+    this.instead = instead;
     if (hasEnded) {
       begin(expected);
     }
@@ -55,7 +59,7 @@ public final class EarlyTrip {
     // A quota may have been set meanwhile.
     rows.accept(trip.wants);
     if (hasFailed || trip.wants.needsFreshVersion() || !trip.hasRoomFor(expected.minVersion())) {
-      runner.submitShared(expected);
+      instead.run();
     } else {
       trip.addUngrouped(expected);
       trip.send();

@@ -84,17 +84,21 @@ final class BatchRerouter implements Consumer<BatchResult> {
 
   @Override
   public void accept(BatchResult result) {
+    if (route instanceof Route.Owned || result instanceof BatchResult.Redirected) {
+      listener.metOwner(result instanceof BatchResult.Executed);
+    }
     switch (result) {
       case BatchResult.Executed executed -> {
-        router.remember(accesses, executed.route());
+        router.routes.remember(accesses, executed.replies().size(), executed.route());
+        noteCut(executed.replies().size());
         listener.executed(executed);
       }
       case BatchResult.Settled(long version, Route found) -> {
-        router.remember(accesses, found);
+        router.routes.remember(accesses, 0, found);
         new ReceiptRecovery(router.context, whole, listener).start(version, kept);
       }
       case BatchResult.Redirected(long version, Route found) -> {
-        router.remember(accesses, found);
+        router.routes.remember(accesses, 0, found);
         router.redirected.increment();
         fruitlessTicks += Math.min(ticksAway(), MAX_TICKS_OF_A_REDIRECT);
         batch = batch.from(version);
@@ -105,6 +109,15 @@ final class BatchRerouter implements Consumer<BatchResult> {
         fruitlessTicks += wasTried ? Math.min(ticksAway(), MAX_TICKS_OF_A_FAILURE) : 0;
         onAbandoned();
       }
+    }
+  }
+
+  /** An owner does not say why it has ended a batch before a read. Most often its node was busy. */
+  private void noteCut(int executed) {
+    if (route instanceof Route.Owned
+        && executed < batch.calls().size()
+        && batch.calls().get(executed).request() instanceof Request.Lookup read) {
+      router.busy.add(read.path());
     }
   }
 
@@ -166,7 +179,7 @@ final class BatchRerouter implements Consumer<BatchResult> {
   }
 
   private void executeHere(BatchPlan plan) {
-    new LocalExecution(router, batch, plan, progress) {
+    new LocalExecution(router, batch, plan, progress, listener) {
       @Override
       void ended(BatchResult result) {
         accept(result);

@@ -15,6 +15,7 @@ import io.signalbox.server.tree.TreeTransaction;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how many of a session's waiting calls are served together. Any prefix of a batch is a
@@ -22,7 +23,8 @@ import java.util.List;
  * stage, and the rules for that are all here.
  *
  * <ul>
- *   <li>It is {@linkplain #next taken} within limits of size, and not much longer than the last.
+ *   <li>It is {@linkplain #next taken} within limits of size, and not much longer than the last. It
+ *       ends there already if one of the reasons below is known: see {@link BusyNodes}.
  *   <li>It is {@linkplain WriteBatch#afterSetback halved} if it is too large, or keeps meeting
  *       rivals.
  *   <li>It {@linkplain #endsAfter ends} once its replies are large, or its ACLs have been costly.
@@ -56,6 +58,9 @@ public final class Batching {
    */
   private static final int MIN_CALLS_TO_COLOCATE = 128;
 
+  /** A batch that was cut early has most often met chance, which says nothing of the next. */
+  private static final int MIN_OFFERED_CALLS = 8;
+
   /** A guess at a subtree that is removed. It lets few of them share a transaction. */
   private static final int SUBTREE_BYTES = 20 * 1024;
 
@@ -70,7 +75,15 @@ public final class Batching {
   /** Likewise, by the size of the last replies. */
   private int maxReads = MAX_READS;
 
-  public Batching(int maxCalls) {
+  /** Null unless the session has had calls waiting ever since a batch of several. */
+  private @Nullable OwnWrites own;
+
+  private final KnownRoutes routes;
+  private final BusyNodes busy;
+
+  Batching(KnownRoutes routes, BusyNodes busy, int maxCalls) {
+    this.routes = routes;
+    this.busy = busy;
     this.maxCalls = maxCalls;
     this.maxWriteCalls = maxCalls;
   }
@@ -107,13 +120,60 @@ public final class Batching {
               // elsewhere.
               && listings <= (lastWrite >= 0 ? 0 : MAX_LISTINGS)
               && bytes <= Math.min(MAX_WRITE_BYTES, account.maxBatchBytes());
-      if (!fits && !batch.isEmpty()) {
+      if ((!fits && !batch.isEmpty()) || (lastWrite >= 0 && readsBusyNode(request, batch))) {
         break;
       }
       lastWrite = write ? batch.size() : lastWrite;
       batch.add(call);
     }
-    return first(lastWrite >= 0 ? lastWrite + 1 : batch.size(), batch);
+    return first(lastWrite >= 0 ? countForOneOwner(batch, lastWrite + 1) : batch.size(), batch);
+  }
+
+  private boolean readsBusyNode(Request request, List<Call> before) {
+    return request instanceof Request.Lookup read
+        && busy.contains(read.path())
+        && !isWrittenBy(before, read.path());
+  }
+
+  private static boolean isWrittenBy(List<Call> calls, String path) {
+    for (int i = calls.size() - 1; i >= 0; i--) {
+      if (calls.get(i).request() instanceof Request.Step step && step.path().equals(path)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * How many of the first so many calls go together, by the routes that are known. An owner commits
+   * many sessions' batches as one, and a call that conflicts there aborts them all. So where reads
+   * have been meeting rivals, none goes there, and no create that is numbered by another node.
+   */
+  private int countForOneOwner(List<Call> calls, int count) {
+    if (count == 1 || count >= MIN_CALLS_TO_COLOCATE || routes.isEmpty()) {
+      return count;
+    }
+    Route route = Route.ANYWHERE;
+    boolean isRisky = false;
+    for (NodeAccess access : NodeAccess.of(calls.subList(0, count))) {
+      Route known = routes.of(access);
+      boolean isSecond =
+          known instanceof Route.Owned && route instanceof Route.Owned && !known.equals(route);
+      route = known instanceof Route.Owned ? known : route;
+      isRisky |=
+          known instanceof Route.Anywhere
+              && !busy.isEmpty()
+              && (access.role() == NodeAccess.Role.READS
+                  || access.role() == NodeAccess.Role.NUMBERS_CHILD);
+      if (access.call() > 0 && (isSecond || (isRisky && route instanceof Route.Owned))) {
+        int kept = access.call();
+        while (!(calls.get(kept - 1).request() instanceof Request.Write)) {
+          kept--;
+        }
+        return kept;
+      }
+    }
+    return count;
   }
 
   /**
@@ -127,9 +187,32 @@ public final class Batching {
         : List.copyOf(count == calls.size() ? calls : calls.subList(0, count));
   }
 
-  /** Notes how many of a write batch's calls were executed. */
-  public void noteExecuted(int offered, int executed) {
-    maxWriteCalls = Math.min(maxCalls, 2 * (executed < offered ? executed : maxWriteCalls));
+  /** Notes how many of a write batch's calls were executed, and with which zxids. */
+  public void noteExecuted(int offered, int executed, long firstZxid) {
+    if (offered > 1) {
+      maxWriteCalls =
+          Math.min(
+              maxCalls,
+              executed < offered ? Math.max(MIN_OFFERED_CALLS, 2 * executed) : 2 * maxWriteCalls);
+    }
+    if (own != null) {
+      own.add(firstZxid, executed);
+    }
+  }
+
+  /** A batch of several calls begins, and the version includes all of the session's writes. */
+  public void noteBegun(long version) {
+    own = own == null ? new OwnWrites(version) : own;
+  }
+
+  /** The session has answered all its calls. */
+  public void noteCaughtUp() {
+    own = null;
+  }
+
+  /** Whether it is known that another session has made the change. */
+  public boolean isAnothers(long zxid) {
+    return own != null && own.isAnothers(zxid);
   }
 
   /** Notes how many reads like the last would be answered together. */
@@ -181,9 +264,15 @@ public final class Batching {
     };
   }
 
-  /** Whether a batch ends before a read of a node that others have written since the version. */
-  static boolean endsBeforeRead(NodeAccess read, Node node, long quietSince) {
-    return read.call() > 0 && node.exists() && read.wasDisturbed(node, quietSince);
+  /** Tells whether others are writing a node, as far as the loop that executes a batch knows. */
+  interface Rivals {
+    /** The last attempt that was aborted has read at the version. */
+    boolean areAt(String path, Node node, long abortedVersion);
+  }
+
+  /** Whether a batch ends before a read, since others are writing its node. */
+  static boolean endsBeforeRead(NodeAccess read, Node node, long abortedVersion, Rivals rivals) {
+    return read.call() > 0 && node.exists() && rivals.areAt(read.path(), node, abortedVersion);
   }
 
   /** Whether a batch ends before a call that needs another contended node than those before it. */

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * and not in the store, since the connection that awaits them cannot outlive this loop.
  */
 final class FirstExecution extends LocalExecution {
-  private final WriteListener listener;
-
   // As they were submitted.
   private final WriteBatch whole;
   private final BatchPlan wholePlan;
@@ -39,18 +37,22 @@ final class FirstExecution extends LocalExecution {
       BatchPlan plan,
       Predecessor progress,
       WriteListener listener) {
-    super(router, batch, plan, progress);
-    this.listener = listener;
+    super(router, batch, plan, progress, listener);
     this.whole = batch;
     this.wholePlan = plan;
     this.sentAtTick = router.ticks();
+  }
+
+  /** Its rows have been asked for already, so it has a transaction to itself. */
+  void submit(EarlyTrip trip) {
+    trip.submit(this, this::submit);
   }
 
   @Override
   void submitShared() {
     mayShareReceipt = whole.hint() instanceof LivenessHint.Through;
     if (router.prefetcher().claim(whole) instanceof EarlyTrip trip) {
-      trip.submit(this);
+      trip.submit(this, super::submitShared);
     } else {
       super.submitShared();
     }

@@ -8,11 +8,11 @@ import io.signalbox.server.schema.keys.Hashes;
 import io.signalbox.server.schema.sessions.ClusterView;
 import io.signalbox.server.schema.sessions.ServerMember;
 import io.signalbox.server.schema.sessions.SharedReceipt;
+import io.signalbox.server.txn.EarlyTrip;
 import io.signalbox.server.txn.Predecessor;
 import io.signalbox.server.txn.StoreContext;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +26,6 @@ import org.jspecify.annotations.Nullable;
  * BatchRerouter}, which sees it through.
  */
 public final class Router {
-  /** How many routing keys are remembered. A forgotten one costs a read of its contention mark. */
-  private static final int MAX_KNOWN_ROUTES = 16_384;
-
-  /** Clients choose how long paths are, so the key of a longer one is never remembered. */
-  private static final int MAX_KNOWN_PATH_CHARS = 256;
-
   final StoreContext context;
   final OwnerPool owners;
   final BatchExecutor thisServer;
@@ -40,12 +34,14 @@ public final class Router {
   final Counter abandoned;
   final Counter large;
   final RacedNodes raced = new RacedNodes();
+  final KnownRoutes routes = new KnownRoutes();
+  final BusyNodes busy = new BusyNodes();
   private final WritePrefetcher prefetcher;
+  private final ReadAhead readAhead;
 
   private final Network network;
   private final long self;
   private final List<Peer> peers = new ArrayList<>();
-  private final LinkedHashMap<NodeAccess.Kind, Route.Owned> knownRoutes = new LinkedHashMap<>();
   private final Map<SharedReceipt, UnknownCommitResolver> doubts = new HashMap<>();
   private ClusterView clusterView = ClusterView.NONE;
   private long ticks;
@@ -60,6 +56,7 @@ public final class Router {
     this.network = network;
     this.self = self;
     this.prefetcher = new WritePrefetcher(context);
+    this.readAhead = new ReadAhead(context, routes);
     this.thisServer = (batch, route, done) -> owners.execute(batch, route, clusterView, done);
     this.forwarded = context.meters().counter("signalbox.batches.forwarded");
     this.redirected = context.meters().counter("signalbox.batches.redirected");
@@ -74,11 +71,19 @@ public final class Router {
    * @param progress is told of each transaction that this loop sends for the batch
    */
   public void submit(WriteBatch batch, Predecessor progress, WriteListener listener) {
+    submit(batch, progress, listener, null);
+  }
+
+  /** The same, given any trip that {@link ReadAhead} has sent for its calls. */
+  public void submit(
+      WriteBatch batch, Predecessor progress, WriteListener listener, @Nullable EarlyTrip early) {
     BatchPlan plan = BatchPlan.of(batch.calls());
-    Route route = guessRoute(plan.accesses());
+    Route route = routes.guess(plan.accesses());
     boolean isHeavy = plan.isHeavy(context.settings().tuning());
     if (route instanceof Route.Owned || isHeavy) {
       new BatchRerouter(this, batch, plan, progress, listener, ticks, null).begin(route, isHeavy);
+    } else if (early != null) {
+      new FirstExecution(this, batch, plan, progress, listener).submit(early);
     } else {
       new FirstExecution(this, batch, plan, progress, listener).submit();
     }
@@ -102,7 +107,7 @@ public final class Router {
   public boolean canPipeline(List<Call> ahead, List<Call> calls) {
     List<NodeAccess> accesses = NodeAccess.of(calls);
     List<NodeAccess> earlier = NodeAccess.of(ahead);
-    return guessRoute(accesses) instanceof Route.Anywhere
+    return routes.guess(accesses) instanceof Route.Anywhere
         // The reserve would then refuse a call on what it knew before those ahead.
         && !context.transactionRunner().reserve().backlog().isFull()
         && !NodeAccess.collide(earlier, accesses)
@@ -124,7 +129,7 @@ public final class Router {
       WriteListener listener,
       Runnable failed) {
     var once =
-        new LocalExecution(this, batch, BatchPlan.of(batch.calls()), progress) {
+        new LocalExecution(this, batch, BatchPlan.of(batch.calls()), progress, listener) {
           @Override
           void ended(BatchResult result) {
             if (result instanceof BatchResult.Executed executed) {
@@ -155,6 +160,8 @@ public final class Router {
   public void onClusterView(ClusterView latest) {
     clusterView = latest;
     ticks++;
+    readAhead.onTick();
+    busy.onTick(context.tail().watermark(), context.commitTime().nanos());
     isMember = latest.members().stream().anyMatch(member -> member.id() == self);
     Set<ServerMember> strangers = new LinkedHashSet<>(latest.members());
     peers.forEach(peer -> strangers.remove(peer.member()));
@@ -177,6 +184,15 @@ public final class Router {
     return prefetcher;
   }
 
+  /** For a session of this loop. */
+  public Batching newBatching(int maxCalls) {
+    return new Batching(routes, busy, maxCalls);
+  }
+
+  public ReadAhead readAhead() {
+    return readAhead;
+  }
+
   public ClusterView clusterView() {
     return clusterView;
   }
@@ -187,55 +203,6 @@ public final class Router {
 
   List<Peer> peers() {
     return peers;
-  }
-
-  private Route guessRoute(List<NodeAccess> accesses) {
-    Route route = Route.ANYWHERE;
-    for (int i = 0; i < accesses.size() && !knownRoutes.isEmpty(); i++) {
-      NodeAccess access = accesses.get(i);
-      Route known = knownRoutes.get(access.kind());
-      if (known != null && route instanceof Route.Anywhere) {
-        route = known;
-      } else if (known != null && access.call() == 0 && !route.equals(known)) {
-        route = Route.COLOCATED;
-      }
-    }
-    return route;
-  }
-
-  /**
-   * Only a batch that accesses one node in one way tells all that there is to know of it. Any other
-   * teaches the routes of the sequential creates in its first call, which is how a multi appends to
-   * a log.
-   */
-  void remember(List<NodeAccess> accesses, Route found) {
-    if (accesses.isEmpty()) {
-      return;
-    }
-    NodeAccess.Kind kind = accesses.getFirst().kind();
-    if (accesses.size() == 1 || accesses.stream().map(NodeAccess::kind).allMatch(kind::equals)) {
-      remember(kind, found);
-      return;
-    }
-    for (int i = 0; i < accesses.size() && accesses.get(i).call() == 0; i++) {
-      NodeAccess access = accesses.get(i);
-      if (access.role() == NodeAccess.Role.NUMBERS_CHILD && !(found instanceof Route.Colocated)) {
-        boolean isItsOwn = found instanceof Route.OfNode(String key) && key.equals(access.path());
-        remember(access.kind(), isItsOwn ? found : Route.ANYWHERE);
-      }
-    }
-  }
-
-  private void remember(NodeAccess.Kind kind, Route found) {
-    if (!(found instanceof Route.Owned owned)) {
-      knownRoutes.remove(kind);
-    } else if (kind.path().length() <= MAX_KNOWN_PATH_CHARS
-        && !owned.equals(knownRoutes.get(kind))) {
-      knownRoutes.put(kind, owned);
-      if (knownRoutes.size() > MAX_KNOWN_ROUTES) {
-        knownRoutes.pollFirstEntry();
-      }
-    }
   }
 
   /** The highest in rank that is not to be avoided. This server is the last resort. */

@@ -94,18 +94,17 @@ record RoutingDecision(
       Route sentTo,
       boolean metOthers,
       @Nullable History history,
+      Batching.Rivals rivals,
       ClusterView clusterView,
       TreeTransaction txn) {
     long abortedVersion = history == null ? History.NEVER_ABORTED : history.abortedVersion();
-    // What has changed since the session last looked is being written by someone else.
-    long quietSince = Math.min(batch.minVersion(), abortedVersion);
     Chain<Need> needed = null;
     boolean metRival = false;
     for (int i = 0; i < accesses.size(); i++) {
       NodeAccess access = accesses.get(i);
       Node node = txn.stored(access.path());
       if (access.role() == NodeAccess.Role.READS) {
-        if (Batching.endsBeforeRead(access, node, quietSince)) {
+        if (Batching.endsBeforeRead(access, node, abortedVersion, rivals)) {
           return of(metOthers, access.call(), needed, clusterView);
         }
         continue;
@@ -117,7 +116,7 @@ record RoutingDecision(
       // A node that is new may be gone again before it can be marked.
       if (history != null && hasStayed(node, abortedVersion)) {
         boolean isChance =
-            accesses.size() == 1
+            (accesses.size() == 1 || batch.calls().size() > 1)
                 && access.role() == NodeAccess.Role.NUMBERS_CHILD
                 && history.conflicts() < CONFLICTS_TO_MARK_SEQUENCE;
         newAcl = history.hasNewAcl(access.path(), node);

@@ -5,6 +5,12 @@ public interface WriteListener {
   /** The router keeps trying only for as long as this holds. */
   boolean isAwaitingResult();
 
+  /** Whether it is known that another session has made the change. */
+  boolean isAnothers(long zxid);
+
+  /** It has been to an owner, or has found that it must go to one. Its result comes next. */
+  void metOwner(boolean hasCommitted);
+
   void executed(BatchResult.Executed result);
 
   /**
