@@ -198,8 +198,11 @@ public abstract class Account {
         isCut -> start.accept(isCut ? FEW_CALLS : calls));
   }
 
-  public final void finishRead(int calls, long beganNanos, long nowNanos) {
-    readRoom(calls).noteTime(beganNanos, nowNanos);
+  /** The time of a read that has failed is that of an outage, which less room would not shorten. */
+  public final void finishRead(int calls, boolean hasFailed, long beganNanos, long nowNanos) {
+    if (!hasFailed) {
+      readRoom(calls).noteTime(beganNanos, nowNanos);
+    }
     readRoom(calls).leave(1, readBytes(calls));
   }
 

@@ -1,5 +1,6 @@
 package io.signalbox.server.flow;
 
+import io.signalbox.contract.Limits;
 import io.signalbox.runtime.Loop;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -39,6 +40,9 @@ final class AdaptiveWindow extends AdmissionWindow {
 
   /** One round trip that takes so many times too long met an outage, which leaves a backlog. */
   private static final int STALL_FACTOR = 5;
+
+  /** Batches that take so long have met an outage, however many do. */
+  private static final long OUTAGE_NANOS = Limits.VERSION_LIFETIME.toNanos() / 2;
 
   /** For how many round trips a modest client is remembered. */
   private static final int ROUNDS_OF_CARE = 256;
@@ -173,11 +177,12 @@ final class AdaptiveWindow extends AdmissionWindow {
 
   /** A probe lasts for two round trips: one for the queues of all loops to drain, and one more. */
   private void probeIfDue(long tookNanos) {
-    // One slow round trip may have met an outage.
+    // One slow round trip may have met an outage, and one slow batch a conflict.
     long slowNanos = Math.min(tookNanos, lastTookNanos);
     boolean isHeldBack = usedBytes > capacityBytes * 3 / 4 && slowNanos > 2 * BaseTime.MIN_NANOS;
-    if (baseTime.beginsProbe(isHeldBack, slowNanos > patientNanos())) {
-      long nanos = Math.min(Math.max(tookNanos, lastTookNanos), 2 * BaseTime.MAX_NANOS);
+    if (slowNanos < OUTAGE_NANOS && baseTime.beginsProbe(isHeldBack, slowNanos > patientNanos())) {
+      long nanos =
+          Math.min(Math.max(tookNanos, lastTookNanos), 2 * Math.min(slowNanos, BaseTime.MAX_NANOS));
       probe = new Probe(capacityBytes, nanos);
       capacityBytes = Math.ceilDiv(capacityBytes, PROBE_DIVISOR);
       resizedNanos = baseTime.secondBeganNanos() + nanos;

@@ -190,7 +190,7 @@ public final class Reads {
     for (int i = 0; i < steps.size(); i++) {
       ReadStep step = steps.get(i);
       int calls = step.calls().size();
-      step.account().finishRead(calls, sentNanos, nowNanos);
+      step.account().finishRead(calls, result instanceof ReadResult.Failed, sentNanos, nowNanos);
       if (!(result instanceof ReadResult.Found found)) {
         retry(step);
       } else if (!step.account().isAccountClosed()) {

@@ -169,6 +169,20 @@ class AccountTest {
     assertThat(underWay).isGreaterThanOrEqualTo(500);
   }
 
+  /** A probe comes with some second, and must not take the outage for a round trip. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 400, 500, 600, 700, 800, 900})
+  void theBacklogOfAnOutageKeepsAFarStoreBusy(int phaseMillis) {
+    latency = ofMillis(110);
+    nanosACall = 250_000;
+    Duration outage = ofSeconds(8).plusMillis(phaseMillis);
+    busyUntilNanos += outage.toNanos();
+    flood(3000, 1);
+    simulation.runFor(outage);
+
+    assertThat(rateOver(5)).isGreaterThan(3400);
+  }
+
   @Test
   void aFloodLeavesAModestClientQuickAndTheStoreBusy() {
     nanosACall = 30_000;
