@@ -5,14 +5,12 @@ import static io.signalbox.history.Script.stat;
 import static io.signalbox.history.Twins.assertCaught;
 import static io.signalbox.history.check.Promise.ACCESS;
 import static io.signalbox.history.check.Promise.EVENT_FIRST;
-import static io.signalbox.history.check.Promise.ORDERED;
 
 import io.signalbox.history.Script.Peer;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.EventType;
 import io.signalbox.protocol.OpCode;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.BiConsumer;
 import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.Test;
@@ -76,32 +74,6 @@ class AccessTest {
   @Test
   void aStrangerIsToldOfAChange() {
     assertCaught(ACCESS, (script, lie) -> watchAnnsWrite(script, lie ? "bob" : "ann", true));
-  }
-
-  @Test
-  void onlyALoginBehindAWaitingListLetsAnEventComeLate() {
-    assertCaught(
-        ORDERED,
-        (script, lie) -> {
-          Peer ann = script.open();
-          ann.logIn("ann");
-          ann.create("/a", "a", 1);
-          ann.reserve("/a", "ann", 2, 1);
-          Peer watcher = script.open(ClientKind.GO);
-          PersistentWatch watch = new PersistentWatch("/a", false);
-          watcher.answer(watcher.send(Step.addWatch(watch)), 2);
-          watcher.reconnect(2);
-          ann.write("/a", "x", stat(1, 3, 1));
-          watcher.miss("/b", 4);
-          watcher.logIn("ann");
-          if (!lie) {
-            watcher.send(
-                Request.setWatches(
-                    new Request.WatchList(2, List.of(), List.of(), List.of(), List.of(watch))));
-          }
-          watcher.hears(EventType.DATA_CHANGED, "/a", 3);
-          ann.reserve("/a", null, 9, 2);
-        });
   }
 
   @Test

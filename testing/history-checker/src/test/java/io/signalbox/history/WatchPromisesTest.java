@@ -256,22 +256,6 @@ class WatchPromisesTest {
   }
 
   @Test
-  void orOnceARequestHasWaitedSoLongBehindAPiece() {
-    assertCaught(
-        RESUMABLE,
-        (script, lie) -> {
-          Peer watcher = heardThenReconnected(script, ClientKind.GO);
-          watcher.listWatches(1, "/x");
-          if (lie) {
-            watcher.miss("/other", 1);
-          }
-          watcher.send(Step.read(OpCode.EXISTS, "/other", false));
-          script.pass(Duration.ofSeconds(5));
-          watcher.hears(CREATED, "/n", 2);
-        });
-  }
-
-  @Test
   void andNotJustBefore() {
     assertCaught(
         RESUMABLE,

@@ -77,39 +77,7 @@ final class Connection {
         sinceNanos = call.sentNanos;
       }
     }
-    return nanos - sinceNanos > patienceNanos
-        && (sinceNanos == handshakeNanos || hasHeldEveryRequestUntil(nanos, patienceNanos));
-  }
-
-  /** So a server waits for a further piece, which the connection may not last to send. */
-  private boolean hasHeldEveryRequestUntil(long nanos, long forNanos) {
-    return calls.stream()
-        .filter(it -> it.request.watches() == null)
-        .filter(it -> it.request.op() != OpCode.PING && it.request.op() != OpCode.AUTH)
-        .findFirst()
-        .filter(it -> nanos - it.sentNanos > forNanos)
-        .filter(it -> it.reply == null || it.answeredNanos >= nanos)
-        .isPresent();
-  }
-
-  /**
-   * Whether a late list is unanswered at this time, and a login has come since the last reply. The
-   * list then brings what the ACLs had withheld from the client.
-   */
-  boolean awaitsItsListAfterALoginAt(long nanos) {
-    long repliedNanos = handshakeNanos;
-    boolean awaitsList = false;
-    for (Call call : calls) {
-      boolean isAnswered = call.reply != null && call.answeredNanos < nanos;
-      awaitsList |= call.request.watches() != null && call.sentNanos < nanos && !isAnswered;
-      if (isAnswered && call.request.op() != OpCode.PING && call.request.op() != OpCode.AUTH) {
-        repliedNanos = Math.max(repliedNanos, call.answeredNanos);
-      }
-    }
-    long sinceNanos = repliedNanos;
-    return opened.kind().listsLate()
-        && awaitsList
-        && loginNanos.values().stream().anyMatch(it -> sinceNanos < it && it < nanos);
+    return sinceNanos == handshakeNanos && nanos - sinceNanos > patienceNanos;
   }
 
   /** Node.js hides an event for a watch that it does not hold, so its requests need not wait. */

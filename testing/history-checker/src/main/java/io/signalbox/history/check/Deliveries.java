@@ -258,12 +258,7 @@ final class Deliveries {
         zxid = watch.owed().zxid();
       }
     }
-    boolean isLate = zxid > 0 && (zxid <= replyZxid || zxid < eventZxid);
-    if (isLate
-        && guards.isEverReserved(event.path())
-        && connection.awaitsItsListAfterALoginAt(notice.nanos())) {
-      verdict.count("events that a late login has let through");
-    } else if (isLate) {
+    if (zxid > 0 && (zxid <= replyZxid || zxid < eventZxid)) {
       report(Promise.ORDERED, notice, "is for zxid " + zxid + ", and came after " + position());
     }
     eventZxid = Math.max(eventZxid, zxid);

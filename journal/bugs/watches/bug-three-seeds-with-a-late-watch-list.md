@@ -1,0 +1,15 @@
+# Three seeds with a late watch list
+
+2027-01-10 · current
+
+A model met these while it changed [how a session that is behind is served](../../decisions/requests/a-session-that-is-behind.md). That change gave each seed another timing, and touches no code that resumes watches.
+**None is fixed.** Any later change of timing makes these seeds other runs, so the frames are here.
+
+| Run | The checker's complaint | What happened |
+|---|---|---|
+| Seed 50 | `ordered`: event 'CHILDREN_CHANGED /run-vault at zxid 1016306009856031' came after a reply at zxid 1016306009865563 | Go sent two requests and then its list. An ACL withheld the change from a persistent watch, and both requests were answered past it. A new login came while the list was still waiting, and the list then brought the event. |
+| Seed 17, with two lost disks | `resumable`: event 'DATA_CHANGED /run/hot/1 at zxid 410953758074208256' is a repeat | Go's first piece was answered at 30.12 s, and it stalled before its second. Its requests waited for a timeout of 1.8 s, the spent watch was presumed held, and it fired again at 31.98 s. The connection ended before the second piece was sent. |
+| Seed 1058 | `event-first`, `ordered`, `fresh`, `durable` | Node.js sent its list after over 2.6 s of other requests. It named a child watch whose `DELETED` had been sent meanwhile. That event came again, and then a second `DELETED` with the list's own version for a zxid. One of 301 new seeds failed. |
+
+The first two look like exceptions that [the guarantees](../../../docs/develop/guarantees.md#ordered) name: a late login, and a reply that cannot wait for the list.
+[A patch](bug-three-seeds-with-a-late-watch-list.patch) has the checker excuse just those, with a test for each. It makes the checker less strict, so it was taken out again. We did not trace the third in the code.
