@@ -10,13 +10,16 @@ final class Confinement {
   private static final double FULL_IDLE = 0.04;
   private static final double ROOMY_IDLE = 0.3;
 
-  /** Well under that, so that a process does not come and go as the machine's load wavers. */
-  private static final double TIGHT_IDLE = 0.22;
-
   /** A herd or a slow spell of the host is over sooner. */
   static final int SECONDS_OF_HARM = 3;
 
-  static final int SECONDS_UNTIL_NEXT_TRY = 60;
+  /** A cold start or a backlog is soon over, and outside their share the loops hold up others. */
+  static final int FIRST_SECONDS_AWAY = 4;
+
+  static final int MAX_SECONDS_AWAY = 60;
+
+  /** So soon after a return, one second of harm sends the loops away again, and for longer. */
+  static final int SECONDS_OF_A_TRIAL = 10;
 
   /**
    * One second.
@@ -28,49 +31,35 @@ final class Confinement {
    */
   record Load(double running, double waiting, double ownIdle, double otherIdle) {
     private boolean isCramped() {
-      return ownIdle < FULL_IDLE && (otherIdle > ROOMY_IDLE || isContended());
-    }
-
-    private boolean isContended() {
-      return waiting > 2 * running;
+      return ownIdle < FULL_IDLE && (otherIdle > ROOMY_IDLE || waiting > 2 * running);
     }
   }
 
-  private final int ownCores;
   private boolean isConfined;
-  private boolean hasLeftForIdleCores;
   private int secondsOfHarm;
+  private int secondsAway;
   private int secondsUntilNextTry;
-
-  Confinement(int ownCores) {
-    this.ownCores = ownCores;
-  }
+  private int secondsOnTrial;
 
   boolean isConfined() {
     return isConfined;
   }
 
   void after(Load load) {
-    if (secondsUntilNextTry > 0 && !gainsNothingOutside(load)) {
+    if (secondsUntilNextTry > 0) {
       secondsUntilNextTry--;
       return;
     }
-    secondsUntilNextTry = 0;
+    boolean isOnTrial = secondsOnTrial > 0;
     secondsOfHarm = isConfined && load.isCramped() ? secondsOfHarm + 1 : 0;
-    if (secondsOfHarm == SECONDS_OF_HARM) {
+    if (secondsOfHarm >= (isOnTrial ? 1 : SECONDS_OF_HARM)) {
       isConfined = false;
-      hasLeftForIdleCores = !load.isContended();
-      secondsUntilNextTry = SECONDS_UNTIL_NEXT_TRY;
+      secondsAway = Math.min(MAX_SECONDS_AWAY, FIRST_SECONDS_AWAY * (isOnTrial ? secondsAway : 1));
+      secondsUntilNextTry = secondsAway;
+      secondsOnTrial = SECONDS_OF_A_TRIAL;
     } else {
+      secondsOnTrial = Math.max(0, secondsOnTrial - 1);
       isConfined = load.running >= (isConfined ? QUIET_CORES : BUSY_CORES);
     }
-  }
-
-  /**
-   * The idle cores are gone, and the loops would fit their share again, as after a cold start or a
-   * backlog. Outside it they would now only hold up the other processes' loops.
-   */
-  private boolean gainsNothingOutside(Load load) {
-    return hasLeftForIdleCores && load.otherIdle < TIGHT_IDLE && load.running < ownCores;
   }
 }

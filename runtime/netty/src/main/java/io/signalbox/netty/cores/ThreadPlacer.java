@@ -42,7 +42,7 @@ public final class ThreadPlacer {
     this.slices = slices;
     this.all = all;
     this.own = own;
-    this.confinement = new Confinement(own.cardinality());
+    this.confinement = new Confinement();
   }
 
   /**

@@ -9,7 +9,7 @@ class ConfinementTest {
   private static final Load IDLE = new Load(0.1, 0, 0.9, 0.9);
   private static final Load BUSY = new Load(3, 1, 0.2, 0.5);
 
-  private final Confinement confinement = new Confinement(4);
+  private final Confinement confinement = new Confinement();
 
   @Test
   void loopsKeepToTheirCoresOnlyWhileTheyAreBusy() {
@@ -24,7 +24,7 @@ class ConfinementTest {
     after(1, BUSY);
     assertThat(after(Confinement.SECONDS_OF_HARM - 1, cramped)).isTrue();
     assertThat(after(1, cramped)).isFalse();
-    assertThat(after(Confinement.SECONDS_UNTIL_NEXT_TRY, BUSY)).isFalse();
+    assertThat(after(Confinement.FIRST_SECONDS_AWAY, BUSY)).isFalse();
     assertThat(after(1, BUSY)).isTrue();
   }
 
@@ -35,21 +35,21 @@ class ConfinementTest {
   }
 
   @Test
-  void loopsReturnAtOnceWhenTheMachineHasFilledAndTheyFitTheirCores() {
-    after(1, BUSY);
-    assertThat(after(Confinement.SECONDS_OF_HARM, new Load(4, 1, 0, 0.6))).isFalse();
-    assertThat(after(5, new Load(4.5, 1, 0.1, 0.1))).isFalse();
-    assertThat(after(1, new Load(3.5, 1, 0.1, 0.1))).isTrue();
-    assertThat(after(5, BUSY)).isTrue();
+  void loopsThatNeverFitTheirCoresSpendLittleTimeThere() {
+    int confined = 0;
+    for (int second = 0; second < 600; second++) {
+      confined += after(1, new Load(1, 3, 0, 0)) ? 1 : 0;
+    }
+    assertThat(confined).isBetween(10, 15);
   }
 
   @Test
-  void loopsDoNotReturnEarlyToCoresThatOthersHaveToo() {
-    Load contended = new Load(1, 3, 0, 0);
+  void eachOfManyShortBacklogsCostsOnlyAFewSecondsAway() {
     after(1, BUSY);
-    after(Confinement.SECONDS_OF_HARM, contended);
-    for (int second = 0; second < Confinement.SECONDS_UNTIL_NEXT_TRY; second++) {
-      assertThat(after(1, contended)).isFalse();
+    for (int backlog = 0; backlog < 5; backlog++) {
+      assertThat(after(Confinement.SECONDS_OF_HARM, new Load(4, 1, 0, 0.6))).isFalse();
+      assertThat(after(Confinement.FIRST_SECONDS_AWAY + 1, BUSY)).isTrue();
+      after(Confinement.SECONDS_OF_A_TRIAL, BUSY);
     }
   }
 
