@@ -10,11 +10,13 @@ import java.util.regex.Pattern;
  */
 final class TimeSlices {
   private static final Pattern RELAYS =
-      Pattern.compile("store-(main|front|shard|sync).*|to-store-.*|owner-.*|timekeeper");
+      Pattern.compile("store-(main|front|sync).*|to-store-.*|owner-.*|timekeeper");
 
-  private static final Pattern SERVING_LOOPS = Pattern.compile("server-\\d+");
+  /** Each turn of these is long. */
+  private static final Pattern WORKERS = Pattern.compile("(server|store-shard)-\\d+");
+
   private static final Duration OF_A_RELAY = Duration.ofNanos(100_000);
-  private static final Duration OF_A_SERVING_LOOP = Duration.ofNanos(500_000);
+  private static final Duration OF_A_WORKER = Duration.ofNanos(500_000);
 
   private TimeSlices() {}
 
@@ -23,8 +25,6 @@ final class TimeSlices {
     if (RELAYS.matcher(thread).matches()) {
       return Optional.of(OF_A_RELAY);
     }
-    return SERVING_LOOPS.matcher(thread).matches()
-        ? Optional.of(OF_A_SERVING_LOOP)
-        : Optional.empty();
+    return WORKERS.matcher(thread).matches() ? Optional.of(OF_A_WORKER) : Optional.empty();
   }
 }
