@@ -5,30 +5,39 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 
 /**
  * Gives a process's loops their time slices, and keeps them to its share of the cores while that
  * helps. On a busy machine Linux would put a waking loop behind another though cores are idle.
- * Compilers, collectors and all other threads may always run anywhere.
+ *
+ * <p>Compilers and collectors keep to the clients' share meanwhile. A request passes a client once,
+ * but its server and the store several times, and waits each time for a core that such a thread has
+ * taken. All other threads may always run anywhere.
  */
 public final class ThreadPlacer {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Pattern BACKGROUND = Pattern.compile("(C[12] Compiler|ZWorker).*");
 
   private final Kernel kernel;
   private final Function<String, Optional<Duration>> slices;
   private final BitSet all;
   private final BitSet own;
-  private final Confinement confinement;
+  private final BitSet ofBackground;
+  private final Confinement confinement = new Confinement();
 
   /** The times of the loops at the last look, by their threads' ids. */
   private final Map<Long, Kernel.Times> loops = new HashMap<>();
+
+  private final Set<Long> background = new HashSet<>();
 
   /** A thread has its maker's name until it runs, so one is judged at its second look. */
   private Set<Long> seen = Set.of();
@@ -37,12 +46,17 @@ public final class ThreadPlacer {
   private Map<Integer, Kernel.Ticks> ticks = Map.of();
   private long lookedNanos = System.nanoTime();
 
-  ThreadPlacer(Kernel kernel, Function<String, Optional<Duration>> slices, BitSet all, BitSet own) {
+  ThreadPlacer(
+      Kernel kernel,
+      Function<String, Optional<Duration>> slices,
+      BitSet all,
+      BitSet own,
+      BitSet ofBackground) {
     this.kernel = kernel;
     this.slices = slices;
     this.all = all;
     this.own = own;
-    this.confinement = new Confinement();
+    this.ofBackground = ofBackground;
   }
 
   /**
@@ -77,7 +91,8 @@ public final class ThreadPlacer {
         BitSet all = kernel.cores(ProcessHandle.current().pid());
         boolean hasQuota = Runtime.getRuntime().availableProcessors() < all.cardinality();
         BitSet own = share.filter(_ -> !hasQuota).map(it -> it.among(all)).orElseGet(BitSet::new);
-        for (var placer = new ThreadPlacer(kernel, slices, all, own); ; Thread.sleep(INTERVAL)) {
+        var placer = new ThreadPlacer(kernel, slices, all, own, CoreShare.CLIENTS.among(all));
+        for (; ; Thread.sleep(INTERVAL)) {
           placer.look(hasStarted.getAsBoolean());
         }
       }
@@ -90,6 +105,7 @@ public final class ThreadPlacer {
     try {
       List<Long> threads = kernel.threads();
       loops.keySet().retainAll(Set.copyOf(threads));
+      background.retainAll(Set.copyOf(threads));
       for (long thread : threads) {
         if (seen.contains(thread) && !judged.contains(thread)) {
           judge(thread);
@@ -113,20 +129,30 @@ public final class ThreadPlacer {
     boolean wasConfined = confinement.isConfined();
     confinement.after(load);
     if (confinement.isConfined() != wasConfined) {
-      loops.keySet().forEach(thread -> kernel.setCores(thread, wasConfined ? all : own));
+      loops.keySet().forEach(this::place);
+      background.forEach(this::place);
     }
   }
 
   private void judge(long thread) {
-    Optional<Duration> slice = slices.apply(kernel.name(thread));
+    String name = kernel.name(thread);
+    Optional<Duration> slice = slices.apply(name);
     if (slice.isPresent()) {
       kernel.setTimeSlice(thread, slice.get());
       loops.put(thread, kernel.times(thread));
+    } else if (BACKGROUND.matcher(name).matches()) {
+      background.add(thread);
     }
     if (!own.isEmpty()) {
       // A thread begins with the cores of the one that made it.
-      kernel.setCores(thread, slice.isPresent() && confinement.isConfined() ? own : all);
+      place(thread);
     }
+  }
+
+  private void place(long thread) {
+    BitSet share =
+        loops.containsKey(thread) ? own : background.contains(thread) ? ofBackground : all;
+    kernel.setCores(thread, confinement.isConfined() ? share : all);
   }
 
   private Confinement.Load measure() throws IOException {

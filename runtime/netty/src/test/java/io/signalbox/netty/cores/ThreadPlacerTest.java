@@ -37,12 +37,15 @@ class ThreadPlacerTest {
   }
 
   @Test
-  void onlyLoopsAreConfinedAndTheyAreFreedAgain() throws IOException {
+  void onlyLoopsAndCollectorsAreConfinedAndTheyAreFreedAgain() throws IOException {
     assumeTrue(Kernel.open().isPresent());
     Kernel kernel = Kernel.open().orElseThrow();
     BitSet all = kernel.cores(ProcessHandle.current().pid());
     assumeTrue(all.cardinality() > 1);
     BitSet own = all.get(0, all.nextSetBit(0) + 1);
+    BitSet rest = (BitSet) all.clone();
+    rest.andNot(own);
+    long collector = start(kernel, "ZWorker-placed");
     long loop = start(kernel, "placed-loop");
     long other = start(kernel, "placed-other");
     var placer =
@@ -50,16 +53,19 @@ class ThreadPlacerTest {
             kernel,
             name -> Optional.of(Duration.ofMillis(1)).filter(_ -> name.equals("placed-loop")),
             all,
-            own);
+            own,
+            rest);
     placer.look(true);
     placer.look(true);
 
     placer.decide(new Confinement.Load(3, 0, 0.5, 0.5));
     assertThat(List.of(kernel.cores(loop), kernel.cores(other))).containsExactly(own, all);
+    assertThat(kernel.cores(collector)).isEqualTo(rest);
 
     // The loop only waits.
     placer.look(true);
     assertThat(List.of(kernel.cores(loop), kernel.cores(other))).containsExactly(all, all);
+    assertThat(kernel.cores(collector)).isEqualTo(all);
   }
 
   private long start(Kernel kernel, String name) throws IOException {
