@@ -1,6 +1,6 @@
 # Keeping to the dealt cores, and a gentler pace for herds
 
-2027-01-10 · current
+2027-01-10 · current, but a process now [returns after 4 s](one-share-for-all-servers.md)
 
 ## Problem
 
