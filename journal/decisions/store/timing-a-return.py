@@ -14,6 +14,13 @@ def run(*words):
     return subprocess.run([launcher, *words, '--dir', folder], capture_output=True, text=True).stdout
 
 def probe(port):
+    while True:
+        try:
+            write_on(port)
+        except (OSError, struct.error):  # A server closes its connections after a long outage.
+            time.sleep(0.1)
+
+def write_on(port):
     link, xid = socket.create_connection(('127.0.0.1', port)), 0
     def ask(body):
         link.sendall(struct.pack('>i', len(body)) + body)
@@ -76,9 +83,9 @@ def crash(victims, pause):
     [it.join() for it in watchers]
     time.sleep(3)
     times = [killed] + [it for it in acks if it > killed] + [time.time()]
-    flying = max(int(it.replace(',', '')) for it in re.findall(r'in flight ([\d,]+)', open(folder + '/load.log').read()[logged:]))
+    worst = max((float(it.replace(',', '')) for it in re.findall(r'write [\d,]+ p99 ([\d,.]+)', open(folder + '/load.log').read()[logged:])), default=0)
     results.append(f'{len(victims)} killed, logs {logs} MB: served after {" ".join(f"{it:.1f}" for it in served)} s, longest wait '
-                   f'{max(b - a for a, b in zip(times, times[1:])):.1f} s, most in flight {flying}, stolen {(machine() - before)["steal"] / (time.time() - killed):.1f} cores')
+                   f'{max(b - a for a, b in zip(times, times[1:])):.1f} s, worst p99 {worst:.0f} ms, stolen {(machine() - before)["steal"] / (time.time() - killed):.1f} cores')
 
 shutil.rmtree(folder, ignore_errors=True)
 run('local', 'up', '--stores', '3', '--servers', os.environ.get('SERVERS', '5'))
@@ -96,7 +103,12 @@ try:
     threading.Thread(target=probe, args=(int(connect.split(',')[0].split(':')[1]),), daemon=True).start()
     while 'warming up' not in open(folder + '/load.log').read() and load.poll() is None:
         time.sleep(0.5)
-    time.sleep(int(os.environ.get('WARM', '55')))
+    time.sleep(max(0, int(os.environ.get('WARM', '55')) - 20))
+    cpu = lambda: sum(counts(it['pid'], {})[0].total() for it in nodes)
+    before = cpu()
+    time.sleep(20)
+    p99s = sorted(float(it.replace(',', '')) for it in re.findall(r'write [\d,]+ p99 ([\d,.]+)', open(folder + '/load.log').read())[-20:])
+    results.append(f'before: the store took {(cpu() - before) / 20:.2f} cores, and the middle second had a write p99 of {p99s[len(p99s) // 2]} ms')
     for number, fault in enumerate(faults):
         time.sleep(20 if number else 0)
         followers = [it for it in run('status').splitlines() if 'follower' in it]

@@ -243,16 +243,25 @@ class CatchingUpTest {
     assertThat(story.status().describe(behind)).isEqualTo("serving");
   }
 
-  @Test
-  void aReplicaThatMissedMuchFetchesFromBothPeersAndLittleTwice() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReplicaThatMissedMuchKeepsSeveralQuestionsUnderWayAndFetchesLittleTwice(
+      boolean hasBothPeers) {
     int dataBytes = 90_000_000;
     Story story = new Story(3, StoreTuning.DEFAULT);
     int behind = (story.leader() + 1) % 3;
     story.write(5);
-    story.cluster.losePower(behind);
+    if (hasBothPeers) {
+      story.cluster.losePower(behind);
+    } else {
+      story.cluster.process(behind).kill();
+    }
     byte[] value = new byte[90_000];
     for (int i = 0; i < dataBytes / value.length; i++) {
       story.commit(Transaction.blind(List.of(new Mutation.Set(Story.key(-1), value))));
+    }
+    if (!hasBothPeers) {
+      story.cluster.losePower((behind + 1) % 3);
     }
     story.cluster.bottleneck().narrow(behind, Integer.MAX_VALUE);
     story.cluster.network.setSlowSender(
@@ -268,7 +277,7 @@ class CatchingUpTest {
     story.cluster.start(behind);
     story.letPass(5000);
 
-    // One peer sends 4 MB in each round trip, and takes a second.
+    // With one question at a time, 4 MB come in each round trip, and that takes a second.
     assertThat(Duration.ofNanos(answerNanos.getLast() - answerNanos.getFirst()))
         .isLessThan(Duration.ofMillis(750));
     assertThat(story.cluster.bottleneck().carriedBytes())

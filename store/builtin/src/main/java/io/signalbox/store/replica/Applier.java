@@ -37,6 +37,12 @@ final class Applier {
 
   private static final int MAX_BATCHES_UNDER_WAY = 4;
 
+  /**
+   * Until the node has caught up a batch may be this part of the cache. On busy cores it takes
+   * milliseconds to wake the lanes' threads, and to wait for the last.
+   */
+  private static final int REPLAYED_BATCHES_PER_CACHE = 4;
+
   /** How long it waits for a section that no peer has, and for one that a peer might have. */
   private static final int DENIED_TICKS = 6;
 
@@ -276,7 +282,9 @@ final class Applier {
         break;
       }
       Position before = handedOn();
-      List<ApplyStep> steps = lookahead.take(commitRound, MAX_BATCH_BYTES);
+      long replayedBytes =
+          hasCaughtUp ? 0 : context.tuning().cacheBytes() / REPLAYED_BATCHES_PER_CACHE;
+      List<ApplyStep> steps = lookahead.take(commitRound, Math.max(MAX_BATCH_BYTES, replayedBytes));
       if (!steps.isEmpty() || subscriptions.hasNew()) {
         handOn(before, steps);
       } else if (!scanOn()) {

@@ -28,9 +28,9 @@ import java.util.stream.Stream;
  * the last that it can know to be committed.
  */
 final class Lookahead {
-  private static final int MAX_STEPS = 512;
+  private static final int MAX_STEPS = 1024;
   private static final int FEW_TRANSACTIONS = 4;
-  private static final int MAX_LACKING = 2048;
+  private static final int MAX_LACKING = 8192;
   private static final int MAX_BYTES = 16 << 20;
 
   /**

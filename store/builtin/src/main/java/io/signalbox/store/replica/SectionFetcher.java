@@ -29,7 +29,7 @@ final class SectionFetcher {
   private static final int PATIENCE_TICKS = 4;
   private static final int MAX_PATIENCE_TICKS = 40;
   private static final int FIRST_IDS = 8;
-  private static final int MAX_IDS = 1024;
+  static final int MAX_IDS = 1024;
 
   private final NodeContext context;
   private final SectionLog sections;
@@ -154,7 +154,7 @@ final class SectionFetcher {
       unanswered.remove(node);
       timeoutOf(node).onAnswered(ticks - last.ticks);
       adjustMostIds(node, ticks - last.ticks);
-      ahead.onFirstPeersAnswer(found, ticks - last.ticks);
+      ahead.onFetchersAnswer(found, ticks - last.ticks);
     }
     ahead.onAnswer(answered, found);
     if (state == State.ASKING && answered == question) {
@@ -174,11 +174,18 @@ final class SectionFetcher {
     }
   }
 
+  /** Of one peer, which then reads its log in order, and not of the leader if there is another. */
   private void askAhead(ApplyStep.Part head) {
-    peers(head)
-        .filter(node -> node != peer && !denied.contains(node) && !mayBeAnswering(node))
-        .findFirst()
-        .ifPresent(node -> ahead.ask(node, idsToFetch(head, lookahead.lacking())));
+    Optional<Integer> leader = view.flatMap(GossipView::leader);
+    Optional<Integer> helper =
+        peers(head)
+            .filter(node -> !denied.contains(node) && view.orElseThrow().isKeepingUp(node))
+            .min(Comparator.comparing(node -> leader.equals(Optional.of(node))));
+    while (helper.isPresent()
+        && ahead.isDue()
+        && ahead.ask(helper.get(), idsToFetch(head, lookahead.lacking()))) {
+      // It has asked.
+    }
   }
 
   private Stream<SectionId> idsToFetch(ApplyStep.Part head, Stream<ApplyStep.Part> parts) {
@@ -216,7 +223,7 @@ final class SectionFetcher {
     } else if (sections.scan().isPresent()) {
       state = State.IDLE;
     } else {
-      ask(head, parts);
+      ask(head);
     }
   }
 
@@ -227,7 +234,7 @@ final class SectionFetcher {
   }
 
   /** It keeps to the peer that last answered. Once all have been asked, it waits for a tick. */
-  private void ask(ApplyStep.Part head, List<ApplyStep.Part> parts) {
+  private void ask(ApplyStep.Part head) {
     state = State.ASKING;
     Optional<Integer> next =
         peers(head)
@@ -245,7 +252,8 @@ final class SectionFetcher {
       mostIds = 1;
     }
     silentTicks = 0;
-    List<SectionId> ids = idsToFetch(head, parts.stream()).limit(mostIds).toList();
+    List<SectionId> ids =
+        ahead.chooseFetchersIds(idsToFetch(head, lookahead.lacking()), head.id, mostIds);
     alwaysAsked.retainAll(new HashSet<>(ids));
     context.sender().send(peer, new Message.AskSections(question, ids));
   }

@@ -31,12 +31,12 @@ final class SectionScan {
   private static final Logger LOG = LoggerFactory.getLogger(SectionLog.class);
 
   /** A piece is this part of the cache, which has nothing in it yet. */
-  private static final int PIECES_PER_CACHE = 8;
+  private static final int PIECES_PER_CACHE = 4;
 
   private static final int PIECES_AHEAD = 3;
 
   /** Sections are ordered about as they were logged. Any that is older is read again. */
-  private static final int PIECES_KEPT = 3;
+  private static final int PIECES_KEPT = 2;
 
   /** About what a section takes in the heap, besides its bytes. */
   private static final int OVERHEAD_BYTES = 512;
