@@ -1,6 +1,6 @@
 # Reading the log once, and more threads for a replay
 
-2027-01-10 · current
+2027-01-10 · replaced by [replaying on every core](replaying-on-every-core.md)
 
 ## Problem
 
