@@ -51,6 +51,9 @@ The p99 there is that of a handful of sessions, and moves by a fifth with any ch
 
 Nothing here changes the order of a session's writes. It still has one batch under way, which is all that any owner sees of it. `ReadAhead` only fetches rows, and the store checks them as it does any others.
 
+`MixedBacklogTest` replays all frames of such sessions against one history, while owners are paused, killed and replaced. It passed 60 seeds.
+On real processes, two new servers ran `bench queues --strict` beside two of 0.6 and its store, while one old owner was paused and killed three times. No answer was wrong, and no connection was lost.
+
 ## What we did not build
 
 | Idea | Why not |

@@ -1,6 +1,6 @@
 # Deep pipelines
 
-2027-01-04 · current
+2027-01-04 · current, but [batches are cut earlier](a-session-that-is-behind.md)
 
 ## Problem
 
