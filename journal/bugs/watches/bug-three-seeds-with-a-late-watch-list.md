@@ -13,3 +13,10 @@ A model met these while it changed [how a session that is behind is served](../.
 
 The first two look like exceptions that [the guarantees](../../../docs/develop/guarantees.md#ordered) name: a late login, and a reply that cannot wait for the list.
 [A patch](bug-three-seeds-with-a-late-watch-list.patch) has the checker excuse just those, with a test for each. It makes the checker less strict, so it was taken out again. We did not trace the third in the code.
+
+Another model met the late login twice more, while it had [slow owners withdraw](../../decisions/requests/a-slow-owner-withdraws.md). Both broke `ordered` for a Go client.
+
+| Run | The checker's complaint | What happened |
+|---|---|---|
+| Seed 85, with one more kind of fault to draw from. It has one server. | event 'CHILDREN_CHANGED /run-vault at zxid 410953826779267072' came after a reply at 410953835374706687 | As in seed 50. The second piece of the list was sent at 31.50 s, two earlier requests were answered at 31.58, the login came at 31.61, and nine withheld events from 31.64. |
+| Seed 4100235 | event 'CHILDREN_CHANGED /run-vault at zxid 146048811008' came after a reply at zxid 154626162687 | The client had been answered until 23.53 s, logged in at 24.21, and got the withheld event at 24.58. |

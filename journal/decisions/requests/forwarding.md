@@ -1,6 +1,6 @@
 # Forward every write, or only contended ones?
 
-2027-01-04 · current
+2027-01-04 · current, and a slow owner now [withdraws](a-slow-owner-withdraws.md)
 
 ## Problem
 

@@ -179,6 +179,8 @@ public final class Server {
         new LoadMonitor(
             keeping.loop(),
             peering.network,
+            id,
+            meters,
             server.admissions,
             () -> schedulers.stream().mapToLong(Scheduler::timesHeldBack).sum(),
             settings.rebalance());

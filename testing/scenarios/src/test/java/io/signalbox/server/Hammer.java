@@ -12,6 +12,7 @@ final class Hammer {
   final int server;
   final Client client;
   final List<Frame> replies = new ArrayList<>();
+  final List<Duration> waits = new ArrayList<>();
   Duration longestWait = Duration.ZERO;
   private final Rig rig;
   private final IntFunction<Op> next;
@@ -45,6 +46,7 @@ final class Hammer {
     if (xid != 0 && client.hasReply(xid)) {
       replies.add(client.reply(xid));
       Duration wait = rig.now().minus(sentAt);
+      waits.add(wait);
       longestWait = wait.compareTo(longestWait) > 0 ? wait : longestWait;
       xid = 0;
     }

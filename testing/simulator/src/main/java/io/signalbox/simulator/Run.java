@@ -50,6 +50,7 @@ public final class Run {
   private CutOver.Way way;
   private CutOver cutOver;
   private boolean losesTwoDisks;
+  private boolean hasSlowOwners;
   private boolean started;
   private boolean striking;
   private int round;
@@ -125,6 +126,14 @@ public final class Run {
   static Result withTwoLostDisks(long seed) {
     Run run = new Run(seed, false, false, false, Seams.SOUND);
     run.losesTwoDisks = true;
+    return run.run();
+  }
+
+  /** Beside the seed's faults, one server after another is a {@link SlowOwner}. */
+  static Result withSlowOwners(long seed) {
+    Run run = new Run(seed, false, false, false, Seams.SOUND);
+    run.hasSlowOwners = true;
+    run.options = " --slow-owners";
     return run.run();
   }
 
@@ -204,6 +213,9 @@ public final class Run {
     if (withPileups) {
       pileUpLater(new Pileups(world, episodes, cluster, workload, loop));
     }
+    if (hasSlowOwners) {
+      slowAnOwnerLater(new SlowOwner(world, episodes, this::rush));
+    }
     runUntil(() -> false, world.shape().timeUnderFaults());
     striking = false;
     if (withPileups) {
@@ -260,6 +272,17 @@ public final class Run {
   private void rush() {
     world.counters().count("fault: rush");
     workload.rush();
+  }
+
+  private void slowAnOwnerLater(SlowOwner fault) {
+    loop.schedule(
+        world.dice().millis(1000, 8000),
+        () -> {
+          if (striking) {
+            fault.strike(world.dice().among(cluster.serverMachines()));
+            slowAnOwnerLater(fault);
+          }
+        });
   }
 
   private void strikeLater(List<Fault> faults, int itsRound) {

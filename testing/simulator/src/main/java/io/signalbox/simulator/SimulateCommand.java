@@ -66,6 +66,12 @@ public final class SimulateCommand implements Callable<Integer> {
           "Change stores in the middle of the run, by IMPORT, MOVE or PROMOTION. It replaces the four options above.")
   private CutOver.Way way;
 
+  @Option(
+      names = "--slow-owners",
+      description =
+          "Also slow servers until they give up their contended nodes. It replaces the five options above.")
+  private boolean withSlowOwners;
+
   @Spec private CommandSpec spec;
 
   private final Coverage coverage = new Coverage();
@@ -110,7 +116,9 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private Result run(long seed) {
-    if (way != null) {
+    if (withSlowOwners) {
+      return Run.withSlowOwners(seed);
+    } else if (way != null) {
       return Run.withCutOver(seed, way);
     }
     return withKeeperClients

@@ -19,6 +19,7 @@ class SeedsTest {
   private static final int PILE_UP_SEEDS = 12;
   private static final int KEEPER_SEEDS = 24;
   private static final int TWO_DISK_SEEDS = 4;
+  private static final int SLOW_OWNER_SEEDS = 16;
 
   /**
    * Every seed that ever failed: journal/decisions/testing/simulator.md says why. Any change to the
@@ -162,6 +163,19 @@ class SeedsTest {
             List.of(
                 "unequal disks", "stuck connection", "narrow connection", "backlog", "reconnects"))
         .allSatisfy(name -> assertThat(coverage.times("fault: " + name)).as(name).isPositive());
+  }
+
+  @Test
+  void everyPromiseIsKeptWhileOwnersWithdrawAndReturn() {
+    LongStream seeds =
+        LongStream.iterate(1, seed -> seed + 1)
+            .filter(seed -> World.of(seed, Duration.ofSeconds(6)).shape().servers() > 1)
+            .limit(SLOW_OWNER_SEEDS);
+
+    Coverage coverage = passAll(LongStream.of(seeds.toArray()), Run::withSlowOwners);
+
+    assertThat(coverage.times("layer: signalbox.owner.withdrawals")).isPositive();
+    assertThat(coverage.times("layer: signalbox.owner.returns")).isPositive();
   }
 
   /** A standby and an archive must end with the same tree too. */

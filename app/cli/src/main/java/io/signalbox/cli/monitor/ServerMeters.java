@@ -31,6 +31,8 @@ public final class ServerMeters {
       feeds.missed: Connections closed because this server fell too far behind the change feeds.
       feeds.trimmed: Old entries dropped from the change feed that all servers share.
       nodes.reaped: Empty containers and expired TTL nodes that this server has deleted.
+      owner.returns: Times that this server took its share of contended nodes again after a withdrawal.
+      owner.withdrawals: Times that this server left contended nodes to the others, because it was far slower.
       quotas.exceeded: Writes refused by a hard quota, and recounts that found a subtree over its quota.
       reads.large: Reads so large that they were served on a thread apart from the others.
       requests.refused: Requests refused in an overload, because those that wait had filled their memory.

@@ -14,6 +14,7 @@ import io.signalbox.server.schema.sessions.ClusterView;
 import io.signalbox.server.schema.sessions.ExpiryIndex;
 import io.signalbox.server.schema.sessions.ExpiryIndex.LastTick;
 import io.signalbox.server.schema.sessions.ExpiryIndex.Membership;
+import io.signalbox.server.schema.sessions.Pace;
 import io.signalbox.server.schema.sessions.ServerLoad;
 import io.signalbox.server.schema.sessions.ServerMember;
 import io.signalbox.server.txn.StoreContext;
@@ -43,8 +44,8 @@ public final class Timekeeper {
   public interface LoadExchange {
     ServerLoad load();
 
-    /** The latest ticks of the other servers that are alive. It comes after each of this one's. */
-    void onTicks(List<LastTick> others);
+    /** The latest ticks of the other live servers, as this one's saw them that was sent then. */
+    void onTicks(List<LastTick> others, long sentNanos);
   }
 
   private final LoadExchange loadExchange;
@@ -255,11 +256,12 @@ public final class Timekeeper {
     for (LastTick tick : membership.ticks()) {
       (isSilent(tick) ? departed : alive).add(tick.member());
     }
-    loadExchange.onTicks(others);
+    loadExchange.onTicks(others, sentNanos);
     Duration lifetime = context.settings().tuning().markLifetime();
     var view =
         new ClusterView(
             List.copyOf(alive),
+            Pace.withdrawnAmong(membership.ticks().stream().filter(it -> !isSilent(it)).toList()),
             clock.versionAged(lifetime.dividedBy(2)),
             clock.versionAged(lifetime),
             new ClusterView.Tick(tickedVersion, sentNanos, clock.versionAged(MAX_SILENCE)));

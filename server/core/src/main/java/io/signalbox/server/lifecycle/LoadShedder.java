@@ -2,6 +2,7 @@ package io.signalbox.server.lifecycle;
 
 import io.micrometer.core.instrument.Counter;
 import io.signalbox.runtime.Loop;
+import io.signalbox.server.flow.RecentDelays;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.serve.Connection;
 import io.signalbox.server.serve.Ending;
@@ -42,13 +43,20 @@ public final class LoadShedder {
   /**
    * One loop's load, and how its shedding goes.
    *
+   * @param delayNanos what the loop's worse waits, and two such trips to the store, add to a write
    * @param retired how many it has told to leave since the loop's start
    * @param shed how many of those have left
    * @param sparesAll whether it has lately looked at every session, and found none to shed
    */
   public record Report(
-      int sessions, int lagMillis, int latencyMillis, long retired, long shed, boolean sparesAll) {
-    public static final Report NONE = new Report(0, 0, 0, 0, 0, false);
+      int sessions,
+      int lagMillis,
+      int latencyMillis,
+      long delayNanos,
+      long retired,
+      long shed,
+      boolean sparesAll) {
+    public static final Report NONE = new Report(0, 0, 0, 0, 0, 0, false);
   }
 
   private final StoreContext context;
@@ -62,6 +70,9 @@ public final class LoadShedder {
 
   /** Those that will close once they have been answered. */
   private final List<Connection> retiring = new ArrayList<>(0);
+
+  private final RecentDelays waits = new RecentDelays();
+  private final RecentDelays trips = new RecentDelays();
 
   private boolean isOnTrip;
   private long tripNanos;
@@ -88,7 +99,9 @@ public final class LoadShedder {
         .schedule(
             INTERVAL,
             () -> {
-              lagNanos = smooth(lagNanos, loop().nowNanos() - dueNanos + tripNanos);
+              long nowNanos = loop().nowNanos();
+              waits.add(nowNanos - dueNanos, nowNanos);
+              lagNanos = smooth(lagNanos, nowNanos - dueNanos + tripNanos);
               latencyNanos = smooth(latencyNanos, registry.serving().takeMeanLatencyNanos());
               if (!isOnTrip) {
                 timeTripToStore();
@@ -104,6 +117,7 @@ public final class LoadShedder {
                       sessions,
                       (int) (lagNanos / 1_000_000),
                       (int) (latencyNanos / 1_000_000),
+                      waits.nanos(nowNanos) + 2 * trips.nanos(nowNanos),
                       shed + retiring.size(),
                       shed,
                       sparedInARow > 0 && sparedInARow >= sessions));
@@ -142,6 +156,7 @@ public final class LoadShedder {
         .freshVersion(
             version -> {
               tripNanos = version.isPresent() ? loop().nowNanos() - beganNanos : 0;
+              trips.add(tripNanos, loop().nowNanos());
               isOnTrip = false;
             });
   }

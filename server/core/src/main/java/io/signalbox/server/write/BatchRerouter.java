@@ -95,6 +95,10 @@ final class BatchRerouter implements Consumer<BatchResult> {
       }
       case BatchResult.Settled(long version, Route found) -> {
         router.routes.remember(accesses, 0, found);
+        if (route instanceof Route.Owned) {
+          // Its time so far was spent at owners, and not on the read that follows.
+          progress.conflicted();
+        }
         new ReceiptRecovery(router.context, whole, listener).start(version, kept);
       }
       case BatchResult.Redirected(long version, Route found) -> {
@@ -132,7 +136,10 @@ final class BatchRerouter implements Consumer<BatchResult> {
    * the client must go elsewhere, since its events wait behind this batch.
    */
   private void onAbandoned() {
-    boolean wasOutrun = route instanceof Route.Owned && ticksAway() >= MIN_TICKS_TO_BLAME_OWNER;
+    boolean wasOutrun =
+        route instanceof Route.Owned owned
+            && ticksAway() >= MIN_TICKS_TO_BLAME_OWNER
+            && !(owner == router.thisServer && router.ranking().isHandingOver(owned));
     timesOutrunHere += wasOutrun && owner == router.thisServer ? 1 : 0;
     avoided = wasOutrun ? owner : null;
     if (timesOutrunHere > 0

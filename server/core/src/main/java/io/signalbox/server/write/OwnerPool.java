@@ -9,6 +9,7 @@ import io.signalbox.server.txn.StoreContext;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Passes one serving loop's batches to the <i>owning</i> loops, which execute those whose routing
@@ -36,9 +37,16 @@ public final class OwnerPool {
 
   /** The result comes on the asker's loop. */
   void execute(
-      WriteBatch batch, Route.Owned route, ClusterView clusterView, Consumer<BatchResult> done) {
+      WriteBatch batch, Route.Owned route, Supplier<Ranking> ranking, Consumer<BatchResult> done) {
     Owner owner = owners.get(Math.floorMod(Hashes.mix(route.key().hashCode()), owners.size()));
-    owner.there.execute(new Visit(owner, batch, route, clusterView, done)::submit);
+    var visit =
+        new Visit(owner, batch, route, ranking.get().view(), done) {
+          @Override
+          public boolean shouldRetry() {
+            return super.shouldRetry() && !ranking.get().isHandingOver((Route.Owned) this.route);
+          }
+        };
+    owner.there.execute(visit::submit);
   }
 
   /** As {@link #execute}, for a batch that has no routing key. */
@@ -47,7 +55,7 @@ public final class OwnerPool {
   }
 
   /** One batch's stay on another loop. */
-  private final class Visit extends BatchExecution {
+  private class Visit extends BatchExecution {
     /**
      * Heavy batches share a commit queue, so that only one group of them is in memory at a time.
      */

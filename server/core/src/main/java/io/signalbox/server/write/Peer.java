@@ -70,12 +70,13 @@ final class Peer implements BatchExecutor {
     requireNonNull(line).link.send(PeerFrames.batch(forwarded));
   }
 
-  void onTick() {
+  /** The peer is not to blame for so many ticks of its silence. */
+  void onTick(int excusedTicks) {
     if (line == null) {
       line = new Line();
     } else if (answering && outstanding.isEmpty()) {
       silentTicks = 0;
-    } else if (++silentTicks > (answering ? MAX_SILENT_TICKS : MAX_GREETING_TICKS)
+    } else if (++silentTicks > excusedTicks + (answering ? MAX_SILENT_TICKS : MAX_GREETING_TICKS)
         || (answering && ++ticksWithoutResult > MAX_TICKS_WITHOUT_RESULT)) {
       hangUp();
     } else if (answering && silentTicks == PROBE_TICKS) {

@@ -4,8 +4,8 @@ import io.micrometer.core.instrument.Counter;
 import io.signalbox.protocol.Call;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Network;
-import io.signalbox.server.schema.keys.Hashes;
 import io.signalbox.server.schema.sessions.ClusterView;
+import io.signalbox.server.schema.sessions.Pace;
 import io.signalbox.server.schema.sessions.ServerMember;
 import io.signalbox.server.schema.sessions.SharedReceipt;
 import io.signalbox.server.txn.EarlyTrip;
@@ -17,12 +17,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the loop that executes each batch of one loop's sessions. A batch runs here unless it is
- * known to have a routing key, and then at the routing key's owner: the live server that ranks
- * highest for it by rendezvous hashing. A batch that is not simply executed here gets a {@link
+ * known to have a routing key, and then at the routing key's owner: the live server that is first
+ * in the {@link Ranking} for it. A batch that is not simply executed here gets a {@link
  * BatchRerouter}, which sees it through.
  */
 public final class Router {
@@ -44,6 +45,10 @@ public final class Router {
   private final List<Peer> peers = new ArrayList<>();
   private final Map<SharedReceipt, UnknownCommitResolver> doubts = new HashMap<>();
   private ClusterView clusterView = ClusterView.NONE;
+
+  /** Owner loops read it too. */
+  private volatile Ranking ranking;
+
   private long ticks;
 
   /** False while this server drains. It then owns a routing key only if no other server answers. */
@@ -57,7 +62,9 @@ public final class Router {
     this.self = self;
     this.prefetcher = new WritePrefetcher(context);
     this.readAhead = new ReadAhead(context, routes);
-    this.thisServer = (batch, route, done) -> owners.execute(batch, route, clusterView, done);
+    this.ranking = new Ranking(clusterView, self, 0);
+    Supplier<Ranking> currentRanking = this::ranking;
+    this.thisServer = (batch, route, done) -> owners.execute(batch, route, currentRanking, done);
     this.forwarded = context.meters().counter("signalbox.batches.forwarded");
     this.redirected = context.meters().counter("signalbox.batches.redirected");
     this.large = context.meters().counter("signalbox.writes.large");
@@ -159,6 +166,9 @@ public final class Router {
    */
   public void onClusterView(ClusterView latest) {
     clusterView = latest;
+    Map<Long, Pace> withdrawnBefore = ranking.view().withdrawn();
+    Ranking next = ranking.next(latest);
+    ranking = next;
     ticks++;
     readAhead.onTick();
     busy.onTick(context.tail().watermark(), context.commitTime().nanos());
@@ -171,11 +181,15 @@ public final class Router {
       }
     }
     for (Peer peer : List.copyOf(peers)) {
-      if (latest.members().contains(peer.member())) {
-        peer.onTick();
-      } else {
+      long id = peer.member().id();
+      if (!latest.members().contains(peer.member())) {
         peers.remove(peer);
         peer.hangUp();
+      } else if (latest.withdrawn().containsKey(id) && !withdrawnBefore.containsKey(id)) {
+        // Its batches go to their new owners now, and not when it gets round to giving them up.
+        peer.hangUp();
+      } else {
+        peer.onTick(next.ownDelayTicks());
       }
     }
   }
@@ -197,6 +211,10 @@ public final class Router {
     return clusterView;
   }
 
+  Ranking ranking() {
+    return ranking;
+  }
+
   long ticks() {
     return ticks;
   }
@@ -209,11 +227,10 @@ public final class Router {
   BatchExecutor ownerOf(
       Route.Owned route, boolean avoidsThisServer, @Nullable BatchExecutor avoided) {
     BatchExecutor owner = thisServer;
-    long best =
-        isMember && !avoidsThisServer ? Hashes.mix(self ^ route.key().hashCode()) : Long.MIN_VALUE;
+    long best = isMember && !avoidsThisServer ? ranking.rank(self, route) : Long.MIN_VALUE;
     for (int i = 0; i < peers.size(); i++) {
       Peer peer = peers.get(i);
-      long rank = Hashes.mix(peer.member().id() ^ route.key().hashCode());
+      long rank = ranking.rank(peer.member().id(), route);
       if (rank > best && peer.isAnswering() && peer != avoided) {
         best = rank;
         owner = peer;
