@@ -8,17 +8,17 @@ If you are new here, begin with [the twenty to read first](read-first.md).
 | Area | What it covers | Decisions | Bugs |
 |---|---|---|---|
 | architecture | The goals, the store contract, the keys and the modules | [12](#decisions-architecture) |  |
-| store | Raft, replication, disks and FoundationDB | [30](#decisions-store) | [62](#bugs-store) |
-| requests | The read and write paths, contention and their speed | [32](#decisions-requests) | [16](#bugs-requests) |
+| store | Raft, replication, disks and FoundationDB | [31](#decisions-store) | [62](#bugs-store) |
+| requests | The read and write paths, contention and their speed | [36](#decisions-requests) | [16](#bugs-requests) |
 | sessions | Handshakes, heartbeats, expiry, ephemerals and locks | [28](#decisions-sessions) | [61](#bugs-sessions) |
-| watches | Subscriptions, events and catching up after a reconnect | [25](#decisions-watches) | [52](#bugs-watches) |
+| watches | Subscriptions, events and catching up after a reconnect | [25](#decisions-watches) | [53](#bugs-watches) |
 | clients | The wire protocol and the client libraries | [7](#decisions-clients) | [26](#bugs-clients) |
-| capacity | Overload, memory, quotas and a full store | [17](#decisions-capacity) | [36](#bugs-capacity) |
+| capacity | Overload, memory, quotas and a full store | [17](#decisions-capacity) | [37](#bugs-capacity) |
 | security | ACLs, authentication, TLS and the audit log | [8](#decisions-security) | [13](#bugs-security) |
 | recovery | Backup, restore, the archive and the standby | [17](#decisions-recovery) | [59](#bugs-recovery) |
 | migration | Import, export and planned moves | [7](#decisions-migration) | [29](#bugs-migration) |
 | operations | Installing, upgrading, monitoring and the commands | [27](#decisions-operations) | [35](#bugs-operations) |
-| testing | The simulator, the checkers and the benchmark | [27](#decisions-testing) | [8](#bugs-testing) |
+| testing | The simulator, the checkers and the benchmark | [27](#decisions-testing) | [9](#bugs-testing) |
 
 The [measurements](#measurements) and the [experiments](#experiments) are not divided by area.
 
@@ -63,7 +63,8 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [Five voters with three copies](decisions/store/five-voters-with-three-copies.md)
 - 2027-01-10 [One slow survivor stops nothing](decisions/store/one-slow-survivor.md)
 - 2027-01-10 [One sync for a commit, at every rate](decisions/store/one-sync-at-every-rate.md)
-- 2027-01-10 [Reading the log once, and more threads for a replay](decisions/store/reading-the-log-once.md)
+- 2027-01-10 [Reading the log once, and more threads for a replay](decisions/store/reading-the-log-once.md) · replaced by [replaying on every core](decisions/store/replaying-on-every-core.md)
+- 2027-01-10 [Replaying on every core, while the log is checked](decisions/store/replaying-on-every-core.md)
 - 2027-01-10 [The best-placed leader](decisions/store/the-best-placed-leader.md)
 - 2027-01-10 [The leader's own costs at a million writes a second](decisions/store/the-leaders-own-costs.md)
 - 2027-01-10 [The leader's threads](decisions/store/the-leaders-threads.md)
@@ -73,10 +74,10 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 ## Decisions: requests
 
 - 2027-01-04 [Cache misses: the store, the generator and the collector](decisions/requests/cold-memory.md)
-- 2027-01-04 [Deep pipelines](decisions/requests/deep-pipelines.md)
+- 2027-01-04 [Deep pipelines](decisions/requests/deep-pipelines.md) · current, but [batches are cut earlier](decisions/requests/a-session-that-is-behind.md)
 - 2027-01-04 [Exactly once, by receipts](decisions/requests/exactly-once.md) · current, but [brief receipts are gone](decisions/requests/write-path.md), and [first attempts share one](decisions/requests/one-receipt-for-a-transaction.md)
 - 2027-01-04 [Fewer round trips for a write](decisions/requests/reading-ahead.md) · replaced by [two trips for a write](decisions/requests/two-trips.md)
-- 2027-01-04 [Forward every write, or only contended ones?](decisions/requests/forwarding.md)
+- 2027-01-04 [Forward every write, or only contended ones?](decisions/requests/forwarding.md) · current, and a slow owner now [withdraws](decisions/requests/a-slow-owner-withdraws.md)
 - 2027-01-04 [Hot keys: sets that do not conflict](decisions/requests/hot-keys.md) · current, but the store now [counts a set's rivals](decisions/requests/two-trips.md)
 - 2027-01-04 [On separate machines: packets, bytes and the slowest machine](decisions/requests/packets.md)
 - 2027-01-04 [The sequential storm](decisions/requests/sequential-storm.md) · current, but names are [checked in one way](decisions/requests/write-path.md), [groups overlap](decisions/requests/overlapping-requests.md), and [a mark takes two conflicts](decisions/requests/a-plain-first-attempt.md)
@@ -98,10 +99,14 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-08 [Warming up a cold JVM](decisions/requests/warming-up.md)
 - 2027-01-10 [A few clients that wait](decisions/requests/a-few-clients-that-wait.md)
 - 2027-01-10 [A server waits for memory, and for TCP](decisions/requests/waiting-for-memory.md)
+- 2027-01-10 [A session that is behind](decisions/requests/a-session-that-is-behind.md)
+- 2027-01-10 [A slow owner withdraws](decisions/requests/a-slow-owner-withdraws.md)
 - 2027-01-10 [Cores of their own for the relays](decisions/requests/cores-for-relays.md) · current, but a process now [returns to its share sooner](decisions/requests/keeping-to-the-dealt-cores.md)
 - 2027-01-10 [Counting descendants](decisions/requests/counting-descendants.md)
 - 2027-01-10 [Encoding in place, and what a transaction as bytes could save](decisions/requests/encoding-in-place.md)
-- 2027-01-10 [Keeping to the dealt cores, and a gentler pace for herds](decisions/requests/keeping-to-the-dealt-cores.md)
+- 2027-01-10 [Keeping to the dealt cores, and a gentler pace for herds](decisions/requests/keeping-to-the-dealt-cores.md) · current, but a process now [returns after 4 s](decisions/requests/one-share-for-all-servers.md)
+- 2027-01-10 [One share of the cores for all servers](decisions/requests/one-share-for-all-servers.md)
+- 2027-01-10 [Sockets that wait for input are triggered by edge](decisions/requests/clients-sockets-by-edge.md)
 - 2027-01-10 [The ledger of a write, and what could be struck from it](decisions/requests/the-ledger-of-a-write.md)
 - 2027-01-10 [What TLS and large values still cost](decisions/requests/tls-and-large-values.md)
 
@@ -503,6 +508,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [A watch that was set again made a piece of a list look like its last](bugs/watches/bug-a-watch-set-again-ended-a-list.md)
 - 2027-01-10 [Go got a spent watch's event again if its first connection had had no reply](bugs/watches/bug-go-went-unmarked.md) · replaced in part by [A call of Node.js never ended](bugs/clients/bug-a-call-of-node-never-ended.md)
 - 2027-01-10 [Slow disks sent healthy listeners on](bugs/watches/bug-slow-disks-send-listeners-on.md) · replaced in part by [A replay held back the shared feed](bugs/watches/bug-a-replay-held-back-the-shared-feed.md)
+- 2027-01-10 [Three seeds with a late watch list](bugs/watches/bug-three-seeds-with-a-late-watch-list.md)
 
 ## Bugs: clients
 
@@ -563,6 +569,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [A full backlog closed a crowd's connections](bugs/capacity/bug-a-full-backlog-closed-a-crowds-connections.md)
 - 2027-01-10 [A node whose disk had filled stayed out after the deletes](bugs/capacity/bug-a-node-with-a-full-disk-stayed-out.md)
 - 2027-01-10 [A write was refused for room that was free at its zxid](bugs/capacity/bug-a-write-was-refused-for-room-that-was-free.md)
+- 2027-01-10 [An outage closed the windows on its backlog](bugs/capacity/bug-an-outage-closed-the-windows-on-its-backlog.md)
 - 2027-01-10 [Compressed input took a loop's turns](bugs/capacity/bug-compressed-input-took-a-loops-turns.md)
 - 2027-01-10 [Ephemerals outgrew a full store, and a replaced node could not catch up](bugs/capacity/bug-ephemerals-outgrew-a-full-store.md)
 - 2027-01-10 [In an overload, busy clients heard nothing and left](bugs/capacity/bug-busy-clients-heard-nothing-and-left.md)
@@ -728,6 +735,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-05 [The benchmark's client tried the same dead servers again](bugs/testing/bug-benchmark-client-redrew-dead-servers.md)
 - 2027-01-05 [The checker excused too much](bugs/testing/bug-the-checker-excused-too-much.md)
 - 2027-01-06 [Three new seeds fail](bugs/testing/bug-three-new-seeds-fail.md) · replaced by [Seeds without marks](decisions/testing/seeds-without-marks.md)
+- 2027-01-10 [A test raced a drain that had no clients](bugs/testing/bug-a-test-raced-a-drain-without-clients.md)
 - 2027-01-10 [Two defects at the seams planted nothing](bugs/testing/bug-two-seam-defects-planted-nothing.md)
 - 2027-01-10 [Two tests of resumption passed by luck](bugs/testing/bug-two-resumptions-were-lucky.md)
 
@@ -769,6 +777,8 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [The main job with one sync and cores of its own](measurements/the-main-job-with-own-cores.md)
 - 2027-01-10 [The promises of 0.6, checked against clients' records](measurements/closing-check-promises.md)
 - 2027-01-10 [What applying costs](measurements/what-applying-costs.md)
+- 2027-01-10 [Where the time goes on one machine](measurements/where-the-time-goes-on-one-machine.md)
+- 2027-01-10 [Where the time goes on separate machines](measurements/where-the-time-goes-on-separate-machines.md)
 
 ## Experiments
 
