@@ -67,3 +67,8 @@ The same cluster takes turns with `store.front-loops` at 1 and at 3, beside a ba
 That thread's profile is flat: system calls are 29%, the resolver 17%, lookups 10% and applying 10%.
 
 This was a poor experiment. The runs were so short that a server's compiler still took 0.7 of a core. Four of the six were cut off before their audit. And we gave the cluster back before we saw that the servers' and the store's samples of the last four had been too large to fetch.
+
+## The third question
+
+Slow owners now withdraw, a session that is behind pays fewer trips, and a store node replays on every core. What do those gain where hosts starve some machines, and do withdrawals flap there?
+The same cluster takes three turns with 8906c73a and with 67ac8bd3: the main job, an overload, the main job again, and then all store nodes are killed at 105,000.

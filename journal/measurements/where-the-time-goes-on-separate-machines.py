@@ -2,7 +2,7 @@
 report FOLDER NAME [STAGE] prints each stage of a run from the machines' logs in FOLDER/*/, and with STAGE its machines too."""
 import collections, glob, json, re, statistics, sys, time, urllib.request
 
-WANTED = re.compile(r'signalbox_(write_seconds|read_seconds|store_calls_seconds|commit_(attempts|conflicts)|batches_forwarded|requests_refused)')
+WANTED = re.compile(r'signalbox_(write_seconds|read_seconds|store_calls_seconds|commit_(attempts|conflicts)|batches_forwarded|requests_refused|owner_)')
 
 
 def sample(pid_file):
