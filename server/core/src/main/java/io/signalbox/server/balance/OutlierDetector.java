@@ -8,14 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when this server <i>withdraws</i> from owning contended nodes, because it is far slower
- * than the typical owner, and when it returns. Only the server itself decides, and all others read
+ * than the typical server, and when it returns. Only the server itself decides, and all others read
  * that in its next tick. So they choose alike, however each of them would judge it.
  *
  * <p>Its <i>delay</i> is what it would add to a forwarded write: the way from a peer, the wait for
  * a loop, and two trips to the store. The cause does not matter. If all are slow, nobody withdraws.
  */
 final class OutlierDetector {
-  /** It is slow at over one and a half times the typical owner's delay, and this much more. */
+  /** It is slow at over one and a half times the typical delay, and this much more. */
   private static final Duration MARGIN = Duration.ofMillis(8);
 
   /** By then the ticks of the others show whether they have become slow too. */
@@ -83,15 +83,13 @@ final class OutlierDetector {
     }
   }
 
-  /** The lower median of those that have not withdrawn. Without any, no delay is too long. */
+  /**
+   * The lower median. Those that have withdrawn count too, or each withdrawal would lower the limit
+   * for the next. Without others, no delay is too long.
+   */
   static long typicalNanos(List<Pace> others) {
-    long[] owners =
-        others.stream()
-            .filter(it -> !it.isWithdrawn())
-            .mapToLong(Pace::delayNanos)
-            .sorted()
-            .toArray();
-    return owners.length == 0 ? Long.MAX_VALUE / 8 : owners[(owners.length - 1) / 2];
+    long[] delays = others.stream().mapToLong(Pace::delayNanos).sorted().toArray();
+    return delays.length == 0 ? Long.MAX_VALUE / 8 : delays[(delays.length - 1) / 2];
   }
 
   private void stepAsOwner(List<Pace> others, long askedNanos, long nowNanos) {
@@ -101,7 +99,8 @@ final class OutlierDetector {
             && !(isOnProbation && delayNanos <= excusedNanos);
     suspectSinceNanos = isSuspect ? suspectSinceNanos : nowNanos;
     isSuspect = isSlow;
-    if (isSlow && askedNanos - suspectSinceNanos >= CONFIRMATION.toNanos() && spare(others) >= 0) {
+    boolean hasRoom = spare(others) >= 0 && !keepsASlowerOneIn(others);
+    if (isSlow && askedNanos - suspectSinceNanos >= CONFIRMATION.toNanos() && hasRoom) {
       restNanos =
           isOnProbation ? Math.min(2 * restNanos, MAX_REST.toNanos()) : FIRST_REST.toNanos();
       withdrawal = new Withdrawal(nowNanos, others);

@@ -19,6 +19,8 @@ class OutlierDetectorTest {
   private final List<OutlierDetector> detectors = new ArrayList<>();
   private final List<RecentDelays> delays = new ArrayList<>();
   private long nowNanos;
+  private int withdrawals;
+  private int deaf = -1;
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4, 15})
@@ -102,6 +104,35 @@ class OutlierDetectorTest {
     }
   }
 
+  /** Shared hosts gave 15 servers about these delays, and each a worse spell now and then. */
+  @Test
+  void amongUnevenServersOnlyTheSlowestWithdrawAndFewComeAndGo() {
+    int[] usual = {26, 30, 32, 32, 36, 38, 40, 50, 50, 62, 74, 82, 92, 114, 280};
+    start(usual.length);
+    var random = new SplittableRandom(1);
+    for (int spell = 0; spell < 60; spell++) {
+      double[] factors = random.doubles(usual.length, 0.7, 1.6).toArray();
+      run(10, server -> (int) (usual[server] * factors[server]));
+      assertThat(isWithdrawn(14)).isTrue();
+      assertThat(IntStream.range(0, 7).filter(this::isWithdrawn)).isEmpty();
+    }
+
+    assertThat(withdrawals).isLessThan(2 * usual.length);
+  }
+
+  @Test
+  void aServerThatMadeRoomForASlowerOneDoesNotTakeItAgain() {
+    start(4);
+    run(12, server -> server <= 1 ? 30 : 3);
+    // The third hears of the room late, as a slow server does.
+    detectors.set(2, new OutlierDetector(nowNanos));
+    detectors.get(2).step(MILLISECONDS.toNanos(500), List.of(), nowNanos, nowNanos);
+    deaf = 2;
+    run(30, server -> server <= 1 ? 30 : 3);
+
+    assertThat(withdrawals).isEqualTo(2);
+  }
+
   private void start(int servers) {
     for (int server = 0; server < servers; server++) {
       detectors.add(new OutlierDetector(nowNanos));
@@ -124,11 +155,16 @@ class OutlierDetectorTest {
     for (int tick = 0; tick < 10 * seconds; tick++) {
       nowNanos += MILLISECONDS.toNanos(100);
       for (int server = 0; server < detectors.size(); server++) {
+        if (server == deaf) {
+          continue;
+        }
+        boolean wasWithdrawn = isWithdrawn(server);
         List<Pace> others = new ArrayList<>(detectors.stream().map(it -> it.pace()).toList());
         others.remove(server);
         RecentDelays own = delays.get(server);
         own.add(MILLISECONDS.toNanos(millisOfServer.applyAsInt(server)), nowNanos);
         detectors.get(server).step(own.nanos(nowNanos), others, nowNanos, nowNanos);
+        withdrawals += isWithdrawn(server) && !wasWithdrawn ? 1 : 0;
       }
     }
   }
