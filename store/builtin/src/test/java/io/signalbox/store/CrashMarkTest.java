@@ -287,7 +287,8 @@ class CrashMarkTest {
     for (int start = 0; start < 4; start++) {
       restart(CRASHED);
       story.letPass(3000);
-      KnownBug.showsIn(() -> assertThat(story.status().describe(CRASHED)).contains("waiting"));
+      String state = story.status().describe(CRASHED);
+      KnownBug.showsIn(() -> assertThat(state).contains("waiting"));
       assertThat(story.tryFreshVersion()).isEmpty();
     }
     cluster.start(DOWN);

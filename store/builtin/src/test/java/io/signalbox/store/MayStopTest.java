@@ -131,7 +131,10 @@ class MayStopTest {
   @Test
   @ExpectedToFail(value = "A yes reserves nothing", withExceptions = KnownBug.class)
   void ofTwoThatAskTogetherOnlyOneIsToldYes() {
-    KnownBug.showsIn(() -> assertThat(thoseThatMayStop(story(Shape.of(3)), 2)).hasSize(1));
+    List<Integer> toldYes = thoseThatMayStop(story(Shape.of(3)), 2);
+
+    assertThat(toldYes).isNotEmpty();
+    KnownBug.showsIn(() -> assertThat(toldYes).hasSize(1));
   }
 
   @Test

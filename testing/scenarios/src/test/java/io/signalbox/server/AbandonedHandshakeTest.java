@@ -124,7 +124,8 @@ class AbandonedHandshakeTest {
     rig.network.healAll();
     rig.runFor(TIMEOUT);
 
-    KnownBug.showsIn(() -> assertThat(observer.call(get("/route", false)).text()).isEqualTo("new"));
+    String route = observer.call(get("/route", false)).text();
+    KnownBug.showsIn(() -> assertThat(route).isEqualTo("new"));
   }
 
   @ParameterizedTest
@@ -156,7 +157,8 @@ class AbandonedHandshakeTest {
     abandoned.send(set("/route", "old"));
     rig.runFor(TIMEOUT);
 
-    KnownBug.showsIn(() -> assertThat(observer.call(get("/route", false)).text()).isEqualTo("new"));
+    String route = observer.call(get("/route", false)).text();
+    KnownBug.showsIn(() -> assertThat(route).isEqualTo("new"));
   }
 
   @Test
@@ -466,8 +468,8 @@ class AbandonedHandshakeTest {
     abandoned.send(set("/route", "old"));
     imported.runFor(ofSeconds(3));
 
-    KnownBug.showsIn(
-        () -> assertThat(imported.connect(0).call(get("/route", false)).text()).isEqualTo("new"));
+    String route = imported.connect(0).call(get("/route", false)).text();
+    KnownBug.showsIn(() -> assertThat(route).isEqualTo("new"));
   }
 
   /** As the Java client does on its Netty socket. The close of the first link is lost. */

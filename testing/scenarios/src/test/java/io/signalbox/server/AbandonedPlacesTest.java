@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.fakes.KnownBug;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -185,8 +186,8 @@ class AbandonedPlacesTest {
     onNetty.send(exists("/", false));
     rig.runFor(ofSeconds(2));
 
-    KnownBug.showsIn(
-        () -> assertThat(connect(15_000).call(list("/queue", false)).children()).isEmpty());
+    List<String> places = connect(15_000).call(list("/queue", false)).children();
+    KnownBug.showsIn(() -> assertThat(places).isEmpty());
   }
 
   @Test

@@ -136,8 +136,8 @@ class BacklogTest {
     Client client = silentClient(timeoutMillis, FIRST_XID_OF_C);
     Duration start = rig.now();
 
-    KnownBug.showsIn(
-        () -> assertThat(client.reply(sendLongBatch(client)).error()).isEqualTo(ErrorCode.OK));
+    int last = sendLongBatch(client);
+    KnownBug.showsIn(() -> assertThat(client.reply(last).error()).isEqualTo(ErrorCode.OK));
     assertThat(rig.now().minus(start)).isGreaterThan(TIMEOUT.plusSeconds(5));
   }
 

@@ -266,8 +266,9 @@ class CleanupDeadlineTest {
       }
     }
 
-    KnownBug.showsIn(
-        () -> assertThat(rig.now().minus(owner.getFirst().lastSent)).isBetween(TIMEOUT, PROMISED));
+    Duration lasted = rig.now().minus(owner.getFirst().lastSent);
+    assertThat(lasted).isGreaterThanOrEqualTo(TIMEOUT);
+    KnownBug.showsIn(() -> assertThat(lasted).isLessThanOrEqualTo(PROMISED));
   }
 
   @Test

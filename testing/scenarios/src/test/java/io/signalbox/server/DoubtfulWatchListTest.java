@@ -83,6 +83,7 @@ class DoubtfulWatchListTest extends MovingWatcher {
     watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
     watcher.must(AclTest.AS_ANN, secondPiece, exists("/", false));
 
+    assertThat(watcher.events()).contains("DATA_CHANGED " + PATHS.getFirst());
     KnownBug.showsIn(
         () ->
             assertThat(watcher.transcript())

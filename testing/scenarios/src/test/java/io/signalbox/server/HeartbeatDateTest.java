@@ -334,9 +334,9 @@ class HeartbeatDateTest {
 
   private void assertLockLastsItsTimeout(Client owner, Duration timeout) {
     rig.await(() -> !observer.events().isEmpty());
-    KnownBug.showsIn(
-        () ->
-            assertThat(rig.now().minus(owner.lastSent)).isBetween(timeout, timeout.plusSeconds(5)));
+    Duration lasted = rig.now().minus(owner.lastSent);
+    assertThat(lasted).isGreaterThanOrEqualTo(timeout);
+    KnownBug.showsIn(() -> assertThat(lasted).isLessThanOrEqualTo(timeout.plusSeconds(5)));
   }
 
   private int rowsBesideTheObservers() {

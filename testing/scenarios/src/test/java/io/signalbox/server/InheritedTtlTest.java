@@ -380,7 +380,7 @@ class InheritedTtlTest {
     Client client = rig.connect(server);
     client.must(exists("/t", false));
     rig.runFor(latest.minus(earliest).plusSeconds(8));
-    KnownBug.showsIn(
-        () -> assertThat(client.call(exists("/t", false)).error()).isEqualTo(ErrorCode.NO_NODE));
+    ErrorCode error = client.call(exists("/t", false)).error();
+    KnownBug.showsIn(() -> assertThat(error).isEqualTo(ErrorCode.NO_NODE));
   }
 }

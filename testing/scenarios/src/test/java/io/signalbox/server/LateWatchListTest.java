@@ -87,6 +87,7 @@ class LateWatchListTest extends MovingWatcher {
     int read = watcher.xids;
     watcher.must(AS_ANN, exists("/", false));
 
+    assertThat(watcher.events()).contains("DATA_CHANGED /a");
     KnownBug.showsIn(
         () ->
             assertThat(watcher.transcript())

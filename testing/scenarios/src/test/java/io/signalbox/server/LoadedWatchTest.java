@@ -123,6 +123,7 @@ class LoadedWatchTest {
     rig.runFor(Duration.ofMillis(pauseMillis));
     client.must(list);
 
+    assertThat(client.events()).containsExactly("CREATED /x");
     KnownBug.showsIn(
         () ->
             assertThat(client.transcript())

@@ -264,7 +264,8 @@ class MemoryBudgetTest {
   private void assertCacheOutlivesCrashes(int crashes) {
     for (int life = 0; life <= crashes; life++) {
       Client cache = rig.connect(0);
-      KnownBug.showsIn(() -> assertThat(cache.outcomes(longWatches(85))).containsOnly(NO_NODE));
+      List<ErrorCode> outcomes = cache.outcomes(longWatches(85));
+      KnownBug.showsIn(() -> assertThat(outcomes).containsOnly(NO_NODE));
       cache.cut();
       rig.runFor(ofMillis(100));
     }

@@ -32,6 +32,7 @@ class MovingRateTest extends WithOperator {
     }
 
     double share = (double) writes / SECONDS / rate;
-    KnownBug.showsIn(() -> assertThat(share).isBetween(0.8, 1.2));
+    assertThat(share).isLessThanOrEqualTo(1.2);
+    KnownBug.showsIn(() -> assertThat(share).isGreaterThanOrEqualTo(0.8));
   }
 }

@@ -31,10 +31,8 @@ class OneAddressTest extends WithOperator {
     Client modest = clientAt("10.0.0.2");
     modest.connect(0);
 
-    KnownBug.showsIn(
-        () ->
-            assertThat(modest.outcomes(Client.times(5, i -> exists("/lock-" + i, true))))
-                .containsOnly(ErrorCode.NO_NODE));
+    var outcomes = modest.outcomes(Client.times(5, i -> exists("/lock-" + i, true)));
+    KnownBug.showsIn(() -> assertThat(outcomes).containsOnly(ErrorCode.NO_NODE));
   }
 
   @Test

@@ -80,7 +80,9 @@ class ParentWriteTest {
       value = "An expiry that has no time to spare does not give way",
       withExceptions = KnownBug.class)
   void amongExpiriesWhileACommitTakesASecond() {
-    KnownBug.showsIn(() -> assertThat(client.hasReply(setAmongExpiries(ofMillis(500)))).isTrue());
+    int write = setAmongExpiries(ofMillis(500));
+
+    KnownBug.showsIn(() -> assertThat(client.hasReply(write)).isTrue());
   }
 
   @Test

@@ -37,7 +37,8 @@ class PasswordRatesTest extends WithOperator {
   void evenIfTheyComeFromHerOwnAddress() {
     spend(logIn("10.0.0.1", 0, madeUp(0)));
 
-    KnownBug.showsIn(() -> assertThat(writesAtOnce(logIn("10.0.0.1", 0, "right"))).isTrue());
+    Client ann = logIn("10.0.0.1", 0, "right");
+    KnownBug.showsIn(() -> assertThat(writesAtOnce(ann)).isTrue());
   }
 
   @Test

@@ -219,27 +219,33 @@ class PersistentWatchTest {
   @Test
   @ExpectedToFail(value = "Only a reply confirms an event", withExceptions = KnownBug.class)
   void anIdleClientIsNotToldAgainWhatItHadLongAgo() {
-    KnownBug.showsIn(() -> assertThat(eventsLongAfter(1, 0)).containsExactly("DELETED /a/b"));
+    List<String> events = eventsLongAfter(1, 0);
+    assertThat(events).endsWith("DELETED /a/b");
+    KnownBug.showsIn(() -> assertThat(events).hasSize(1));
   }
 
   @Test
   @ExpectedToFail(value = "Likewise", withExceptions = KnownBug.class)
   void norIsOneInACrowd() {
-    KnownBug.showsIn(() -> assertThat(eventsLongAfter(1, 20)).containsExactly("DELETED /a/b"));
+    List<String> events = eventsLongAfter(1, 20);
+    assertThat(events).endsWith("DELETED /a/b");
+    KnownBug.showsIn(() -> assertThat(events).hasSize(1));
   }
 
   @Test
   @ExpectedToFail(value = "Likewise", withExceptions = KnownBug.class)
   void norMoreThanTheLastOfAThousandEvents() {
-    KnownBug.showsIn(
-        () -> assertThat(eventsLongAfter(1000, 0)).hasSizeLessThan(210).endsWith("DELETED /a/b"));
+    List<String> events = eventsLongAfter(1000, 0);
+    assertThat(events).endsWith("DELETED /a/b");
+    KnownBug.showsIn(() -> assertThat(events).hasSizeLessThan(210));
   }
 
   @Test
   @ExpectedToFail(value = "Likewise", withExceptions = KnownBug.class)
   void norMoreThanThoseInACrowd() {
-    KnownBug.showsIn(
-        () -> assertThat(eventsLongAfter(1000, 20)).hasSizeLessThan(210).endsWith("DELETED /a/b"));
+    List<String> events = eventsLongAfter(1000, 20);
+    assertThat(events).endsWith("DELETED /a/b");
+    KnownBug.showsIn(() -> assertThat(events).hasSizeLessThan(210));
   }
 
   private List<String> eventsLongAfter(int sets, int others) {
@@ -258,7 +264,8 @@ class PersistentWatchTest {
     watcher.must(addWatch("/a", true));
     setOnceAMinute();
 
-    KnownBug.showsIn(() -> assertThat(eventsAtAReconnect()).hasSizeLessThanOrEqualTo(4));
+    List<String> events = eventsAtAReconnect();
+    KnownBug.showsIn(() -> assertThat(events).hasSizeLessThanOrEqualTo(4));
   }
 
   private void setOnceAMinute() {
@@ -339,7 +346,8 @@ class PersistentWatchTest {
     watcher.cut();
     watcher.connect(2);
     watcher.must(watcher.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
-    KnownBug.showsIn(() -> assertThat(watcher.events()).containsExactly("DATA_CHANGED /a/b"));
+    assertThat(watcher.events()).containsOnly("DATA_CHANGED /a/b");
+    KnownBug.showsIn(() -> assertThat(watcher.events()).hasSize(1));
   }
 
   @Test

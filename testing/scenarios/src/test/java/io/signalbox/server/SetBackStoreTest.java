@@ -125,10 +125,8 @@ class SetBackStoreTest {
     disk.add(new Restart(rig.store.newestVersion()).sign(1));
     String given = rig.connect(0).call(create("/n-", Client.SEQUENTIAL)).path();
 
-    KnownBug.showsIn(
-        () ->
-            assertThat(rig.connect(restore(disk)).call(create("/n-", Client.SEQUENTIAL)).path())
-                .isGreaterThan(given));
+    String next = rig.connect(restore(disk)).call(create("/n-", Client.SEQUENTIAL)).path();
+    KnownBug.showsIn(() -> assertThat(next).isGreaterThan(given));
   }
 
   @Test

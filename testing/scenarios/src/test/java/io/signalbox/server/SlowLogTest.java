@@ -128,8 +128,8 @@ class SlowLogTest extends WithOperator {
     }
     rig.runFor(ofSeconds(3));
 
-    KnownBug.showsIn(
-        () -> assertThat(slowest().requests().getFirst().cause()).isEqualTo(Cause.LIMIT));
+    Cause cause = slowest().requests().getFirst().cause();
+    KnownBug.showsIn(() -> assertThat(cause).isEqualTo(Cause.LIMIT));
   }
 
   @Test

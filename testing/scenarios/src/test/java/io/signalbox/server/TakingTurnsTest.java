@@ -239,8 +239,8 @@ class TakingTurnsTest {
     stream(ofSeconds(10));
 
     assertThat(listener.isConnected()).isTrue();
-    KnownBug.showsIn(
-        () -> assertThat(writer.call(exists("/lock", false)).error()).isEqualTo(ErrorCode.NO_NODE));
+    ErrorCode error = writer.call(exists("/lock", false)).error();
+    KnownBug.showsIn(() -> assertThat(error).isEqualTo(ErrorCode.NO_NODE));
   }
 
   /** A round of whole batches would take longer than a client waits. None of them pings. */

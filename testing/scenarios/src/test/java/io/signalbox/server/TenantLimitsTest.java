@@ -293,8 +293,8 @@ class TenantLimitsTest extends WithOperator {
     for (String lock : List.of("/first", "/second")) {
       IntStream.range(0, 25).forEach(_ -> client.send(SET));
 
-      KnownBug.showsIn(
-          () -> assertThat(timeOf(() -> client.must(delete(lock)))).isLessThan(ofMillis(1100)));
+      Duration took = timeOf(() -> client.must(delete(lock)));
+      KnownBug.showsIn(() -> assertThat(took).isLessThan(ofMillis(1100)));
     }
   }
 

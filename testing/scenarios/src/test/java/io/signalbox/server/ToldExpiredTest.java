@@ -179,8 +179,8 @@ class ToldExpiredTest extends WithOperator {
     Client anew = new Client(restored, (int) TIMEOUT.toMillis());
     anew.connect(0);
 
-    KnownBug.showsIn(
-        () -> assertThat(anew.call(Client.list("/queue", false)).children()).isEmpty());
+    var children = anew.call(Client.list("/queue", false)).children();
+    KnownBug.showsIn(() -> assertThat(children).isEmpty());
   }
 
   @Test

@@ -244,6 +244,7 @@ class WatchListTest extends MovingWatcher {
     watcher.reply(firstPiece);
     watcher.must(secondPiece);
 
+    assertThat(watcher.events()).contains("CREATED " + path);
     KnownBug.showsIn(
         () ->
             assertThat(watcher.transcript()).containsSequence("CREATED " + path, "reply " + read));
@@ -264,6 +265,7 @@ class WatchListTest extends MovingWatcher {
     rig.runFor(ofMillis(400));
     watcher.must(watcher.setWatches(List.of("/a"), NONE, NONE));
 
+    assertThat(watcher.events()).containsExactlyInAnyOrder("DATA_CHANGED /a", "DATA_CHANGED /b");
     KnownBug.showsIn(
         () -> assertThat(watcher.events()).containsExactly("DATA_CHANGED /a", "DATA_CHANGED /b"));
   }

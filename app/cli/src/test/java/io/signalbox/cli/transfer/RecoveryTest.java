@@ -193,12 +193,10 @@ class RecoveryTest {
     first.leaveNote();
 
     var newer = new BackupNote(NOW, true, older.timeline());
+    Plan second = plan(new Recovery(there, machine), ZXID + 1, newer, there, NOW);
     KnownBug.showsIn(
         () ->
-            assertThat(
-                    plan(new Recovery(there, machine), ZXID + 1, newer, there, NOW)
-                        .counterJump()
-                        .counterMargin())
+            assertThat(second.counterJump().counterMargin())
                 .isGreaterThan(first.counterJump().counterMargin()));
   }
 

@@ -53,14 +53,17 @@ class SectionLogTest {
   @Test
   void anEarlyEntryMayComeWhileItsTornEndIsCutOff() {
     SectionLog sections = afterACrash();
+    List<Boolean> wasScanning = new ArrayList<>();
     disk.onSync(
         () -> {
+          wasScanning.add(sections.scan().isPresent());
           loop.execute(() -> sections.syncFor(1));
           simulation.runFor(Duration.ofMillis(1));
         });
     recover(sections, () -> {});
     runBoth();
 
+    assertThat(wasScanning).contains(true);
     assertThat(sections.has(Section.idOf(hold))).isTrue();
   }
 
