@@ -52,7 +52,7 @@ These come from reading, unless they say otherwise.
 
 - A server's one tail gets 80 kB a trip, and every heartbeat waits for it.
 - A huge multi's counts take 16 trips in a row. Past 300 ms a trip, its outcome becomes unknown.
-- Seen: after the brief's rack on one core, no live session was lost on quiet cores, but the cleanup was not over at T + 80 s. On shared cores one session was lost.
+- Seen: after the loss of a whole rack on one core, no live session was lost on quiet cores, but the cleanup was not over at T + 80 s. On shared cores one session was lost.
 
 ## Not tried
 

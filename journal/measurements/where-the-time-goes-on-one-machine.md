@@ -6,7 +6,7 @@
 
 **They wait for a core, at each of a dozen threads, while other cores idle.** No periodic job of ours matters, and nothing grows. On an EPYC that rate is at the knee, so the p99 follows every percent of CPU.
 
-[The patch](where-the-time-goes-on-one-machine.patch), to 6e41e802, has the instruments. `lab/box 125000 57 stock+w1,pool+w2` runs them. No run gave a wrong answer.
+[The patch](where-the-time-goes-on-one-machine.patch), to 6e41e802, has the instruments. `lab/trial 125000 57 stock+w1,pool+w2` runs them. No run gave a wrong answer.
 
 ## The table
 

@@ -12,8 +12,8 @@ All runs here are single ones. FoundationDB 7.3.79 (-O2) had three processes wit
 
 | Option | Result |
 |---|---|
-| First windows of 1/64, alone | A tester's patch. No loss in the overload. At 1/256, upkeep and resumptions still filled the line and 262 sessions were lost. |
-| A gate of 32 queries in the adapter, which tells urgent ones by their keys | A tester's patch. No loss, but work aged behind it with a version in hand, and a tenth of the rack had gone at T + 70 s. By reading, it also lay below `StuckReads`, which took its wait for a stuck store and gave slices away. |
+| First windows of 1/64, alone | A patch by a model that was testing. No loss in the overload. At 1/256, upkeep and resumptions still filled the line and 262 sessions were lost. |
+| A gate of 32 queries in the adapter, which tells urgent ones by their keys | A patch by a model that was testing. No loss, but work aged behind it with a version in hand, and a tenth of the rack had gone at T + 70 s. By reading, it also lay below `StuckReads`, which took its wait for a stuck store and gave slices away. |
 | FoundationDB's priorities of reads | Not tried. By its source they share out a lock, and do not order a busy process's own queue. |
 | **A `ReadWindow` in the scheduler, which `PacedStore` applies** | No loss in either. See below. |
 

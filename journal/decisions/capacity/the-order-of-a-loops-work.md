@@ -7,7 +7,7 @@
 Models that pushed 0.6 to its limits lost live sessions in five ways, where ZooKeeper on the same cores only got slow. Nobody owned the order of a loop's work, or bounded one piece of it.
 Whoever had work first won, and what keeps a session alive waited behind what could wait. [The rule](../../../server/flow-control.md#the-order-of-a-loops-work) that replaces that has five parts. This entry has the options for each.
 
-All runs below had one store node, two servers and the load on a core each, beside other work on the machine's other cores. Each figure is of one run unless it says otherwise. The figures of 0.6 are the testers'.
+All runs below had one store node, two servers and the load on a core each, beside other work on the machine's other cores. Each figure is of one run unless it says otherwise. The figures of 0.6 are from the models that tested it.
 
 ## Events that thousands share
 

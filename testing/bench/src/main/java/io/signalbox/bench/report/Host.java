@@ -6,8 +6,8 @@ import org.HdrHistogram.Histogram;
 
 /**
  * What the machine gave while a stage was measured, and whether that was a quiet host. The limits
- * were fixed before any run was judged by them, and no latency has a say. Their reasons are in
- * journal/decisions/testing/a-quiet-host-and-a-floor.md.
+ * were fixed before any run was judged by them, but the allowance for our own load came later. No
+ * latency has a say. Their reasons are in journal/decisions/testing/a-quiet-host-and-a-floor.md.
  */
 public final class Host {
   public static final String QUIET = "quietHost";
