@@ -151,7 +151,7 @@ final class StatusText {
     }
     int wantedVoters = view.layout().redundancy().voters();
     if (wantedVoters > view.layout().copies()) {
-      if (view.layout().voters().size() >= wantedVoters) {
+      if (view.layout().electorate().voterSets().getFirst().size() >= wantedVoters) {
         lines.add("Five nodes vote, so a node can return from a loss of power while one is down.");
       } else if (view.wantedVoters().size() < wantedVoters) {
         lines.add("Five nodes will vote, once it has five that answer.");
@@ -179,7 +179,7 @@ final class StatusText {
     }
     view.objectionToMoving()
         .ifPresent(it -> lines.add("WARNING: the move waits, since " + it + "."));
-    if (!view.wantedVoters().equals(view.layout().voters())) {
+    if (!view.hasWantedVoters()) {
       lines.add("It is changing the voters of its order log.");
     }
   }

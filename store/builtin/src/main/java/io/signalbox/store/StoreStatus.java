@@ -329,7 +329,7 @@ public final class StoreStatus {
   public boolean isBalanced() {
     return view.isPresent()
         && partitionsToMove() == 0
-        && view.get().wantedVoters().equals(layout().voters())
+        && view.get().hasWantedVoters()
         && layout().members().stream().noneMatch(Member::leaving)
         && strangers().noneMatch(report -> report.joining() != 0);
   }

@@ -99,6 +99,24 @@ class FiveVotersTest {
     story.assertNothingLost();
   }
 
+  /** Until the pair has come, a quorum still needs two of the first three. */
+  @Test
+  void statusSaysThatFiveVoteOnlyOnceAnyThreeAreAQuorum() {
+    Story story = story(new Shape(5, 3, 0, 2));
+    story.setVoters(5);
+    StoreStatus status = story.status();
+    for (int waited = 0; !status.layout().electorate().isPairing(); waited++) {
+      assertThat(waited).isLessThan(1000);
+      story.letPass(10);
+      status = story.status();
+    }
+
+    assertThat(status.isBalanced()).isFalse();
+    assertThat(status.render()).contains("changing the voters").doesNotContain("Five nodes vote");
+    story.writeUntilBalanced();
+    assertThat(story.view().layout().electorate().voterSets()).containsExactly(ALL);
+  }
+
   @Test
   void theyVoteOnceTheStoreHasFiveNodes() {
     Story story = story(new Shape(3, 3, 0, 0, 5));

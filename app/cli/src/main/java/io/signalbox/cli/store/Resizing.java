@@ -206,11 +206,10 @@ public final class Resizing {
   private static boolean waitsOnlyForSilentNodes(GossipView view) {
     Layout layout = view.layout();
     List<List<Integer>> wanted = view.wantedReplicas();
-    List<Integer> voters = view.wantedVoters();
     BiPredicate<List<Integer>, List<Integer>> isHeldUp =
         (now, next) -> Planner.waitsForTheDead(now, next, view::isSilent);
     return layout.ids().stream().anyMatch(node -> view.report(node).isEmpty())
-        && (voters.equals(layout.voters()) || isHeldUp.test(layout.voters(), voters))
+        && (view.hasWantedVoters() || isHeldUp.test(layout.voters(), view.wantedVoters()))
         && IntStream.range(0, layout.partitions())
             .allMatch(
                 it ->
@@ -249,7 +248,7 @@ public final class Resizing {
       return "Copied %d of %d partitions.".formatted(copied, copying.length);
     } else if (placements.stream().anyMatch(Placement::isMoving)) {
       return "Waiting for the new replicas to write their checkpoints.";
-    } else if (!view.wantedVoters().equals(layout.voters())) {
+    } else if (!view.hasWantedVoters()) {
       return "Changing the voters of the order log.";
     }
     return "Waiting for the leader's next step.";

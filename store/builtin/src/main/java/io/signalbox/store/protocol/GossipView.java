@@ -96,7 +96,12 @@ public record GossipView(
     return Planner.voters(layout, this::isSilent);
   }
 
-  /** The same for each partition's replicas. */
+  /** Whether those vote, and no others. A pair that is coming cannot yet stand in for the rest. */
+  public boolean hasWantedVoters() {
+    return layout.electorate().voterSets().equals(List.of(wantedVoters()));
+  }
+
+  /** Who should hold each partition, if the silent members are dead. */
   public List<List<Integer>> wantedReplicas() {
     return Planner.replicas(layout, this::isSilent);
   }
