@@ -72,3 +72,53 @@ This was a poor experiment. The runs were so short that a server's compiler stil
 
 Slow owners now withdraw, a session that is behind pays fewer trips, and a store node replays on every core. What do those gain where hosts starve some machines, and do withdrawals flap there?
 The same cluster takes three turns with 8906c73a and with 67ac8bd3: the main job, an overload, the main job again, and then all store nodes are killed at 105,000.
+
+## After the changes
+
+The turns were new, old, new, old, new, old, and the third new one was 4124734f. Each was a fresh cluster on the same 33 machines, with stages of 40 s. Every audit of the 3 million znodes passed.
+
+    fleet --rate 150000,260000,150000,105000 --past-saturation --seconds 40 --warmup-seconds 4 --ramp-seconds 35
+
+**The hosts got worse as the turns went on.** From the second on, two servers' machines were full at under 10,000 writes a second, with up to 2.7 of their four cores stolen. The generator leaves a full server's calls unsent, and with them some for the other server that the same machine loads. So only the first turn carried 150,000, and only it has a p99 for the whole.
+The figures within each server are what can be compared. The turns came before [a server that pauses rarely](../bugs/requests/bug-slow-owners-came-and-went.md) was made to withdraw.
+
+| | Before | After |
+|---|---|---|
+| At 150,000: acknowledged, thousands a second | 141 / 130 / 132 | 150 / 140 / 129 |
+| Write p50, ms | 50 / 56 / 90 | 55 / 46 / 50 |
+| **The write p99 within the median server** | **292 / 591 / 652** | **176 / 192 / 98** |
+| Within the 12th of 15 | 637 / 5,141 / 1,629 | 776 / 515 / 244 |
+| Within the last | over 6,400 | over 6,400 |
+| A commit's mean on the median server | 22 / 28 / 44 | 25 / 23 / 23 |
+| and on the last | 192 / 335 / 304 | 142 / 245 / 310 |
+| **At 260,000: acknowledged** | **206 / 163 / 171** | **225 / 218 / 211** |
+| Live sessions that expired there | 22 / 0 / 0 | 15 / 0 / 0 |
+| At 150,000 again: the p99 within the median server | 176 / 344 / 513 | 181 / 95 / 98 |
+| Within the 12th | 257 / 2,538 / 788 | 199 / 193 / 198 |
+| All store nodes are killed at 105,000, and started a second later: two of them serve after, s | 10.0 / 13.8 / 10.0 | 10.6 / 7.6 / 10.0 |
+| Whole seconds without a write | 9 / 10 / 10 | 11 / 7 / 7 |
+| Connections lost | 1,885 / 6,389 / 8,212 | 17,199 / 1,762 / 914 |
+| The best three seconds of the backlog, thousands a second | 192 / 181 / 171 | 158 / 161 / 186 |
+
+The first new turn's whole p99 was 5.6 s at first, and 1.0 s after the overload. The sessions that expired had the numbers of one load machine in each turn, and the worst load machine resent 7% of its segments.
+
+**Where the cores went** at 150,000, in the second new turn, as means:
+
+| | Cores | Our process | Tunnels and kernel | Stolen | Idle | Our threads in line for a core |
+|---|---|---|---|---|---|---|
+| A server | 4 | 1.20 | 1.18 | 0.27 | 1.35 | 0.91 |
+| A store node | 8 | 2.56 | 1.30 | 0.67 | 3.34 | 1.37 |
+| A load machine | 4 | 0.51 | 0.87 | 0.38 | 2.23 | 0.11 |
+
+**The limit,** counted as above, is 252,000: a write takes a server's machine about 238 µs. The overload now gets 84 to 89% of that, where it got 65 to 82%.
+
+**Why the last are last.** Their machines are full. One had 0.2 idle cores, 2.6 threads in line, and commits of 245 ms, and served 4,500 of its 10,000 writes a second. Its clients stay, since `server.rebalance` is off. The others no longer wait for it.
+
+**What stands in the way.**
+
+- **The backlog is worked off at 70 to 88% of the overload's rate, and the goal is 90.** In writes a second that is no better than before. The generator holds only a million calls and drops the rest, so a backlog lasts about six seconds, and its first seconds go to reconnects and to the store's cold code. That cause is inferred.
+- **The store takes 6 to 11 s from a process's start,** though each node has a disk of its own. Its replay is bound by processors of which the hosts steal a part: see [the replay](../decisions/store/replaying-on-every-core.md).
+- **One store node fell behind** in all six turns. Its machine had three threads in line beside two idle cores. In the two turns in which we looked, it kept 11 and 12 GB where the others had 4 to 6. It never returned within 40 s of the kill. So those returns are of two nodes.
+
+**A power cut.** In a seventh run of 4124734f all three store nodes lost power at 105,000, and what they had not synced. Two served 6.3 and 8.4 s after their start. **No acknowledged write was lost, and no session expired.**
+The slow node began after 47 s to copy 97 partitions, whose writes its peers no longer had, at about one in two seconds.
