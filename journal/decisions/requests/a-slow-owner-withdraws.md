@@ -1,6 +1,6 @@
 # A slow owner withdraws
 
-2027-01-10 · current
+2027-01-10 · current, with [two corrections](../../bugs/requests/bug-slow-owners-came-and-went.md)
 
 ## Problem
 

@@ -41,6 +41,7 @@ class SlowOwnerTest {
     STARVED_CORE(0, 0, 40, 5),
     SHORT_PAUSES(0, 0, 100, 270),
     LONG_PAUSES(0, 0, 300, 700),
+    RARE_PAUSES(0, 0, 500, 9000),
     NONE(0, 0, 0, 1);
 
     private final int storeMillis;
@@ -63,7 +64,7 @@ class SlowOwnerTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"NONE", "AWFUL_LINK"})
+      names = {"NONE", "AWFUL_LINK", "RARE_PAUSES"})
   void theOthersAreRidOfItInTwoSecondsAndItsOwnClientsGoOn(Slowness kind) {
     start(3, QUEUES, 36);
     Duration usual = p99Over(ofSeconds(2), _ -> true);
@@ -77,6 +78,23 @@ class SlowOwnerTest {
         .allSatisfy(waits -> assertThat(waits).isNotEmpty().allMatch(it -> it.toSeconds() < 2));
     assertChanges(1, 0);
     assertEachTookEffectOnce();
+  }
+
+  @Test
+  void aServerThatPausesRarelyButLongWithdrawsAtItsSecondPauseAndReturnsOnceTheyEnd() {
+    start(3, QUEUES, 12);
+    slow(2, Slowness.RARE_PAUSES);
+    run(ofSeconds(12));
+    var _ = p99Over(ofSeconds(20), _ -> true);
+
+    assertThat(hammers)
+        .filteredOn(hammer -> hammer.server != 2)
+        .allMatch(hammer -> hammer.longestWait.compareTo(ofMillis(100)) < 0);
+    assertChanges(1, 0);
+    slow(2, Slowness.NONE);
+    assertEachTookEffectOnce();
+    rig.runFor(ofSeconds(60));
+    assertChanges(1, 1);
   }
 
   /** To it every peer seems silent, and as its own owner it would lose every conflict. */

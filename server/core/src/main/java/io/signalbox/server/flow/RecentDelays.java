@@ -18,13 +18,32 @@ public final class RecentDelays {
   /** More than any one probe counts for. */
   private static final int PROBES = 3;
 
-  private record Probe(long endedNanos, long nanos) {}
+  /** Stalls that take a smaller share of the time hardly reach the slowest 1% of writes. */
+  private static final int SPAN_PER_STALL = 60;
+
+  private record Probe(long nanos, long expiresNanos) {}
 
   private final Deque<Probe> probes = new ArrayDeque<>();
+  private final Duration longestSpan;
+
+  /** For a delay that all servers may share, and that makes them look alike while it counts. */
+  public RecentDelays() {
+    this(SPAN);
+  }
+
+  private RecentDelays(Duration longestSpan) {
+    this.longestSpan = longestSpan;
+  }
+
+  /** For a server's own stalls. The longer one was, the longer it counts, up to half a minute. */
+  public static RecentDelays ofOwnStalls() {
+    return new RecentDelays(Duration.ofSeconds(30));
+  }
 
   public void add(long nanos, long nowNanos) {
     forget(nowNanos);
-    probes.add(new Probe(nowNanos, nanos));
+    long spanNanos = Math.clamp(SPAN_PER_STALL * nanos, SPAN.toNanos(), longestSpan.toNanos());
+    probes.add(new Probe(nanos, nowNanos + spanNanos));
     if (nanos >= LONG.toNanos()) {
       probes.add(probes.getLast());
     }
@@ -52,8 +71,6 @@ public final class RecentDelays {
   }
 
   private void forget(long nowNanos) {
-    while (!probes.isEmpty() && nowNanos - probes.getFirst().endedNanos > SPAN.toNanos()) {
-      probes.remove();
-    }
+    probes.removeIf(probe -> nowNanos - probe.expiresNanos > 0);
   }
 }

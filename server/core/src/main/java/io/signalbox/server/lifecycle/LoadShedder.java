@@ -71,7 +71,7 @@ public final class LoadShedder {
   /** Those that will close once they have been answered. */
   private final List<Connection> retiring = new ArrayList<>(0);
 
-  private final RecentDelays waits = new RecentDelays();
+  private final RecentDelays waits = RecentDelays.ofOwnStalls();
   private final RecentDelays trips = new RecentDelays();
 
   private boolean isOnTrip;
