@@ -134,6 +134,32 @@ class DoubtfulWatchListTest extends MovingWatcher {
     assertThat(watcher.transcript()).containsSubsequence("DATA_CHANGED /b", "reply " + write);
   }
 
+  /** Go repeats its logins ahead of all else, so this one is new, and counts only from now on. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoginBringsAPersistentWatchNoChangeThatAReplyHasPassed(boolean isOverdue) {
+    watcher.must(Client.addWatch("/b", false));
+    watcher.cut();
+    writer.must(Client.setAcl("/b", AclTest.ANN_ALL), set("/b", "hidden"));
+    watcher.connect(2);
+    watcher.pinging = false;
+    Op list = watcher.setPersistentWatches(List.of("/b"), NONE);
+    int read = watcher.send(get("/a", false));
+    for (int second = 0; isOverdue && second < 12; second++) {
+      watcher.send(get("/a", false));
+      rig.runFor(ofSeconds(1));
+    }
+    watcher.send(isOverdue ? AclTest.AS_ANN : list);
+    watcher.reply(read);
+
+    watcher.must(isOverdue ? list : AclTest.AS_ANN);
+    watcher.must(exists("/", false));
+    assertThat(watcher.events()).isEmpty();
+
+    watcher.must(set("/b", "shown"));
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /b");
+  }
+
   /** The path for which its first piece had no room is that of a watch which it has set again. */
   @Test
   void soDoesOneWhoseRequestAheadOfItsListHasSetAWatchAgain() {

@@ -11,6 +11,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.wireclient.Op;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Whatever a server guesses of a list of watches that has yet to come, no reply passes an event.
@@ -173,6 +175,64 @@ class UnprovenListEndTest extends MovingWatcher {
     watcher.reply(read);
 
     assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  /** Its pings wait in the same queue as its next piece, so their absence shows no end. */
+  @Test
+  void norDoesGoWhoseNextPieceIsBehindOverATimeoutOfRequests() {
+    beginLike(Library.GO);
+    watcher.pinging = false;
+    watcher.must(get("/b", true), get("/", true));
+    comeBackWithASpentWatch();
+    Op secondPiece = watcher.setWatches(List.of("/"), NONE, NONE);
+    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
+    int read = watcher.send(get("/a", false));
+    for (int second = 0; second < 14; second++) {
+      watcher.send(get("/a", false));
+      rig.runFor(ofSeconds(1));
+    }
+    watcher.must(secondPiece);
+
+    assertThat(watcher.hasReply(read)).isTrue();
+    assertThat(watcher.events()).containsExactly("DATA_CHANGED /a");
+  }
+
+  /** It sends what one does whose list is over, and that may be owed the event. */
+  @Test
+  @ExpectedToFail(value = "Four pings end the wait for a piece", withExceptions = KnownBug.class)
+  void norIfFourPingsOvertakeThatPiece() {
+    beginLike(Library.GO);
+    watcher.pinging = false;
+    watcher.must(get("/b", true), get("/", true));
+    comeBackWithASpentWatch();
+    Op secondPiece = watcher.setWatches(List.of("/"), NONE, NONE);
+    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
+    watcher.frames.clear();
+    for (int ping = 0; ping < 4; ping++) {
+      upload(4);
+      watcher.send(set("/b", "v".repeat(20_000)));
+      watcher.ping();
+    }
+    upload(1);
+    watcher.must(secondPiece);
+
+    KnownBug.showsIn(() -> assertThat(watcher.events()).doesNotContain("DATA_CHANGED /a"));
+  }
+
+  @Test
+  void aClientThatNeverPingsOrGoesOnWithItsListIsAnsweredInTheEnd() {
+    beginLike(Library.GO);
+    watcher.pinging = false;
+    watcher.must(get("/b", true));
+    missAChange();
+    watcher.must(watcher.fullPiece(List.of("/b"), NONE));
+    int read = watcher.send(get("/a", false));
+    for (int second = 0; second < 42; second++) {
+      rig.runFor(ofSeconds(1));
+      watcher.send(get("/a", false));
+    }
+
+    assertEventPrecedes(read);
   }
 
   @Test

@@ -393,11 +393,19 @@ final class ListEnd {
       askedNanos = OptionalLong.of(client.processedNanos());
     }
     long askingNanos = client.processedNanos() - askedNanos.orElse(client.processedNanos());
-    // The third ping of Go is due just then, and would spare it a repeat.
-    long graceNanos = client.idlePings() >= PINGS_WITHOUT_A_LIST ? timeoutNanos / 6 : 0;
     return pings > PINGS_WITHOUT_A_FURTHER_PIECE
-        || askingNanos > timeoutNanos + graceNanos
+        || askingNanos > patienceNanos()
         || (next != null && isHeldUp && waitsInSilenceWithoutAList(next, nowNanos));
+  }
+
+  /** For how long a client may go on asking, while neither a piece nor its pings come. */
+  private long patienceNanos() {
+    if (rest == Rest.LIKELY && last.mayAnswerAhead(client.traits())) {
+      // Go all but surely has another piece. If not, it pings however busy it is.
+      return MAX_TIMEOUTS_OF_LISTING * timeoutNanos;
+    }
+    // The third ping of Go is due just then, and would spare it a repeat.
+    return timeoutNanos + (client.idlePings() >= PINGS_WITHOUT_A_LIST ? timeoutNanos / 6 : 0);
   }
 
   /**

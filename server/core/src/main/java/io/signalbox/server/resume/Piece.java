@@ -45,7 +45,7 @@ final class Piece {
 
   private void add(Watch watch, boolean wasMissing, SessionWatches watches) {
     LocalSubscription known = watches.find(watch);
-    if (known != null || watch.canFire()) {
+    if ((known != null || watch.canFire()) && !watches.wasDroppedSince(watch, zxid)) {
       listed.add(new Listed(watch, wasMissing, known));
     }
   }

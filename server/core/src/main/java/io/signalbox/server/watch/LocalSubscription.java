@@ -71,10 +71,10 @@ public final class LocalSubscription {
 
   private Listing listing = Listing.NONE;
 
-  /** It was presumed held, and a list may yet name it, which must find that it has fired. */
+  /** It was restored, for a client that may list it late, or in two lists. */
   boolean mayBeListedLate;
 
-  /** The version at which such a piece armed it. It had missed the changes through there. */
+  /** The version at which a piece armed it, or zero. It had missed the changes through there. */
   long listedAt;
 
   boolean usedLately = true;
@@ -181,6 +181,11 @@ public final class LocalSubscription {
   /** Whether this connection has armed it, or has fired or removed it after the zxid. */
   public boolean isSettledSince(long zxid) {
     return is(State.ARMED) || firedAt > zxid;
+  }
+
+  /** If so, the feeds bring all that it is owed. */
+  boolean isArmedByARead() {
+    return is(State.ARMED) && listedAt == 0;
   }
 
   boolean isInDoubt() {

@@ -12,11 +12,13 @@ import io.signalbox.server.schema.events.LongAcls;
 import io.signalbox.server.schema.events.SpentWatches;
 import io.signalbox.server.schema.events.WatchTables;
 import io.signalbox.server.schema.keys.Watch;
+import io.signalbox.server.schema.keys.WatchFilter;
 import io.signalbox.server.watch.LocalSubscription.State;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +88,12 @@ public final class SessionWatches implements HeldWatches {
   /** Of each listed watch, the first missed change, if an ACL has kept that from the client. */
   private Map<LocalSubscription, Change> withheldAtList = Collections.emptyMap();
 
+  /**
+   * When each dropped watch that a late list may yet name had fired or been removed, by its
+   * fingerprint. There are no more of them than were restored.
+   */
+  private Map<Long, Long> droppedUnlisted = Collections.emptyMap();
+
   private boolean isPaused;
   private boolean mayOweUnnamed;
   private boolean hasChecked;
@@ -150,7 +158,6 @@ public final class SessionWatches implements HeldWatches {
     unlistedCount += (state == State.UNLISTED ? 1 : 0) - (local.is(State.UNLISTED) ? 1 : 0);
     presumedCount += (state == State.PRESUMED ? 1 : 0) - (local.is(State.PRESUMED) ? 1 : 0);
     heldCount += (local.is(State.IDLE) ? 1 : 0) - (state == State.IDLE ? 1 : 0);
-    local.mayBeListedLate |= state == State.PRESUMED;
     local.become(state);
   }
 
@@ -212,6 +219,7 @@ public final class SessionWatches implements HeldWatches {
     LocalSubscription local = add(watch);
     setState(local, State.UNLISTED);
     local.armedAt = lastZxidSeen;
+    local.mayBeListedLate = client.traits().mayListLate();
     return local;
   }
 
@@ -298,12 +306,23 @@ public final class SessionWatches implements HeldWatches {
         withheldAtList.remove(local);
         pathChars -= watch.path().length();
         feedReader.stopListening(local);
+        if (local.mayBeListedLate && local.firedAt > 0) {
+          droppedUnlisted = droppedUnlisted.isEmpty() ? new HashMap<>() : droppedUnlisted;
+          droppedUnlisted.put(WatchFilter.fingerprint(watch), local.firedAt);
+        }
       }
     }
     if (!dropped.isEmpty()) {
       watcher.share.set(byWatch.size(), pathChars);
     }
     return dropped;
+  }
+
+  /** Whether this connection has fired or removed the watch after the zxid, and then dropped it. */
+  public boolean wasDroppedSince(Watch watch, long zxid) {
+    return !droppedUnlisted.isEmpty()
+        && droppedUnlisted.get(WatchFilter.fingerprint(watch)) instanceof Long firedAt
+        && firedAt > zxid;
   }
 
   /** See {@link Watcher#answer}. */
@@ -347,6 +366,7 @@ public final class SessionWatches implements HeldWatches {
   private void arm(LocalSubscription local, long zxid) {
     setState(local, State.ARMED);
     local.armedAt = zxid;
+    local.listedAt = 0;
     local.wasChecked = false;
     local.withheld = false;
   }
@@ -364,7 +384,6 @@ public final class SessionWatches implements HeldWatches {
    */
   public boolean armListed(LocalSubscription local, long zxid, long version) {
     local.noteExamined();
-    local.mayBeListedLate = false;
     if (local.isSettledSince(zxid)) {
       return false;
     }
@@ -707,6 +726,8 @@ public final class SessionWatches implements HeldWatches {
   private boolean isNewsTo(LocalSubscription local, Change change) {
     return change.zxid() > local.armedAt
         && !local.wasToldThrough(change)
+        // A node does not show when it was deleted, so that may be before the read.
+        && !(change.ordinal() == Change.INFERRED && local.isArmedByARead())
         && (!local.watch.isPersistent() || local.wasSubscribedAt(change.zxid()))
         && (change.zxid() > replayAfterZxid || !local.watch.isPersistent() || !local.isRestored());
   }
@@ -716,16 +737,17 @@ public final class SessionWatches implements HeldWatches {
       return;
     }
     boolean mayBeHeld = !local.is(State.IDLE);
-    if (!isSent && local.awaitsList()) {
-      // The client may not have logged in again yet. Its list will fetch the change once more.
-      local.withheld = true;
-    } else if (local.watch.isPersistent()) {
+    if (local.watch.isPersistent()) {
       // One that is not listed yet has had all that came before, since delivery waits for it.
+      // A login brings it nothing that was withheld, which later frames may have passed.
       if (mayBeHeld && isNewsTo(local, change)) {
         local.noteToldThrough(change);
         lastPersistentZxid = Math.max(lastPersistentZxid, change.zxid());
         watcher.garbage.notePersistent(change, isSent);
       }
+    } else if (!isSent && local.awaitsList()) {
+      // Node.js may not have logged in again yet. Its list will fetch the change once more.
+      local.withheld = true;
     } else if (!isSent && mayBeHeld && change.zxid() <= local.listedAt) {
       // A login may follow the list. Meanwhile it stays armed, for a deletion that its node shows.
       withheldAtList = withheldAtList.isEmpty() ? new LinkedHashMap<>() : withheldAtList;
