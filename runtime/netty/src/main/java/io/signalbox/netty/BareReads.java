@@ -32,16 +32,38 @@ import org.jspecify.annotations.Nullable;
 final class BareReads implements IoHandler {
   private static final EpollIoEvent INPUT = () -> EpollIoOps.EPOLLIN;
 
+  private static final IoHandlerContext AT_ONCE =
+      new IoHandlerContext() {
+        @Override
+        public boolean canBlock() {
+          return false;
+        }
+
+        @Override
+        public long delayNanos(long nowNanos) {
+          return 0;
+        }
+
+        @Override
+        public long deadlineNanos() {
+          return -1;
+        }
+      };
+
   private final IoHandler netty;
   private final LoopLock lock;
+  private final PollInterval beat;
+  private final BusyPoll poll;
   private final List<Handle> ready = new ArrayList<>();
   private @Nullable NettyLink registering;
 
   @SuppressWarnings("unused") // Without it, the compiler would drop the reads.
   private long prefetched;
 
-  BareReads(IoHandler netty, LoopLock lock) {
+  BareReads(IoHandler netty, LoopLock lock, PollInterval beat, BusyPoll poll) {
     this.lock = lock;
+    this.beat = beat;
+    this.poll = poll;
     this.netty = netty;
   }
 
@@ -67,9 +89,12 @@ final class BareReads implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
+    boolean polls = poll.isDue() && beat.patienceNanos() == 0 && lock.hasTimeToPoll();
     lock.beginSleep();
-    int sockets = netty.run(context);
+    int sockets = polls ? poll(context) : 0;
+    sockets = sockets > 0 ? sockets : netty.run(context);
     lock.endSleep();
+    poll.noteWait(lock.sleptNanos());
     for (int i = 0; i < ready.size(); i++) {
       if (i % LinkOutput.PREFETCHED_AT_ONCE == 0) {
         prefetch(i, Math.min(ready.size(), i + LinkOutput.PREFETCHED_AT_ONCE));
@@ -81,6 +106,23 @@ final class BareReads implements IoHandler {
     }
     ready.clear();
     return sockets;
+  }
+
+  /**
+   * Looks at the sockets until one is ready, a task is due or the time is up. Linux may have put
+   * the very thread that must answer behind this one, so it yields after each look.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+  private int poll(IoHandlerContext context) {
+    long endNanos = System.nanoTime() + BusyPoll.MAX_NANOS;
+    while (context.canBlock() && System.nanoTime() - endNanos < 0) {
+      int sockets = netty.run(AT_ONCE);
+      if (sockets > 0) {
+        return sockets;
+      }
+      Thread.yield();
+    }
+    return 0;
   }
 
   /** Each pass follows one more reference, so that no miss in it waits for another. */

@@ -37,6 +37,7 @@ final class LoopLock {
 
   private boolean isAwake;
   private long wokenNanos;
+  private long sleepBeganNanos = System.nanoTime();
 
   void lock() {
     lock.lock();
@@ -79,6 +80,7 @@ final class LoopLock {
     if (isAwake) {
       long nowNanos = System.nanoTime();
       spareTime.noteWork(nowNanos - wokenNanos, nowNanos);
+      sleepBeganNanos = nowNanos;
       isAwake = false;
       endedTurns.setOpaque(endedTurns.getPlain() + 1);
       lock.unlock();
@@ -93,6 +95,16 @@ final class LoopLock {
       wokenNanos = System.nanoTime();
       runAll(writes);
     }
+  }
+
+  /** How long the own thread's last wait for input took. Only that thread may ask. */
+  long sleptNanos() {
+    return wokenNanos - sleepBeganNanos;
+  }
+
+  /** Likewise. A busy loop gains more from a sleep, in which its work gathers. */
+  boolean hasTimeToPoll() {
+    return isAwake && spareTime.isLeft(wokenNanos);
   }
 
   /** The own thread is about to run its tasks. */

@@ -67,6 +67,11 @@ public final class NettyRuntime implements AutoCloseable {
             .start(() -> new StallMonitor(loops, isWatched, log, System.nanoTime()).run()));
   }
 
+  /** Of the loops that there are now, lets just those with such a name do a {@link BusyPoll}. */
+  public void allowPolling(Predicate<String> mayPoll) {
+    loops.forEach(loop -> loop.poll().setAllowed(mayPoll.test(loop.name())));
+  }
+
   /** TCP, for this runtime's loops. */
   public NettyNetwork network() {
     return network;

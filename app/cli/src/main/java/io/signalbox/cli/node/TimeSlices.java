@@ -15,10 +15,18 @@ final class TimeSlices {
   /** Each turn of these is long. */
   private static final Pattern WORKERS = Pattern.compile("(server|store-shard)-\\d+");
 
+  /** Every request passes one of each. */
+  private static final Pattern POLLERS = Pattern.compile("store-main|to-store-.*|server-\\d+");
+
   private static final Duration OF_A_RELAY = Duration.ofNanos(100_000);
   private static final Duration OF_A_WORKER = Duration.ofNanos(500_000);
 
   private TimeSlices() {}
+
+  /** Whether the loop may poll before it sleeps, while there are cores to spare. */
+  static boolean mayPoll(String loop) {
+    return POLLERS.matcher(loop).matches();
+  }
 
   /** Empty for a thread that keeps the kernel's own, which is longer than these. */
   static Optional<Duration> of(String thread) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ public final class ThreadPlacer {
   private final BitSet own;
   private final BitSet ofBackground;
   private final Confinement confinement = new Confinement();
+  private final SpareCores spare;
 
   /** The times of the loops at the last look, by their threads' ids. */
   private final Map<Long, Kernel.Times> loops = new HashMap<>();
@@ -51,7 +53,9 @@ public final class ThreadPlacer {
       Function<String, Optional<Duration>> slices,
       BitSet all,
       BitSet own,
-      BitSet ofBackground) {
+      BitSet ofBackground,
+      SpareCores spare) {
+    this.spare = spare;
     this.kernel = kernel;
     this.slices = slices;
     this.all = all;
@@ -66,24 +70,31 @@ public final class ThreadPlacer {
    * @param share empty unless the process shares the machine with the rest of its cluster
    */
   public static void start(Function<String, Optional<Duration>> slices, Optional<CoreShare> share) {
-    start(slices, share, () -> true);
+    start(slices, share, () -> true, _ -> {});
   }
 
   /**
    * The same for a process that takes any core until it has started: its share is for its usual
    * work.
+   *
+   * @param onSpareCores hears each second whether cores are to spare. Under a CPU quota none are
    */
   public static void start(
       Function<String, Optional<Duration>> slices,
       Optional<CoreShare> share,
-      BooleanSupplier hasStarted) {
-    Thread.ofPlatform().name("thread-placer").daemon().start(() -> run(slices, share, hasStarted));
+      BooleanSupplier hasStarted,
+      Consumer<Boolean> onSpareCores) {
+    Thread.ofPlatform()
+        .name("thread-placer")
+        .daemon()
+        .start(() -> run(slices, share, hasStarted, onSpareCores));
   }
 
   private static void run(
       Function<String, Optional<Duration>> slices,
       Optional<CoreShare> share,
-      BooleanSupplier hasStarted) {
+      BooleanSupplier hasStarted,
+      Consumer<Boolean> onSpareCores) {
     try {
       // A start has better uses for the cores.
       Thread.sleep(INTERVAL);
@@ -91,7 +102,9 @@ public final class ThreadPlacer {
         BitSet all = kernel.cores(ProcessHandle.current().pid());
         boolean hasQuota = Runtime.getRuntime().availableProcessors() < all.cardinality();
         BitSet own = share.filter(_ -> !hasQuota).map(it -> it.among(all)).orElseGet(BitSet::new);
-        var placer = new ThreadPlacer(kernel, slices, all, own, CoreShare.CLIENTS.among(all));
+        var spare = new SpareCores(hasQuota ? 0 : all.cardinality(), onSpareCores);
+        var placer =
+            new ThreadPlacer(kernel, slices, all, own, CoreShare.CLIENTS.among(all), spare);
         for (; ; Thread.sleep(INTERVAL)) {
           placer.look(hasStarted.getAsBoolean());
         }
@@ -113,14 +126,18 @@ public final class ThreadPlacer {
       }
       judged = seen;
       seen = Set.copyOf(threads);
+      Map<Integer, Kernel.Ticks> earlierTicks = ticks;
+      ticks = kernel.ticks();
+      spare.after(earlierTicks.isEmpty() ? 0 : sum(ticks, all).idleSince(sum(earlierTicks, all)));
       if (!own.isEmpty()) {
-        Confinement.Load load = measure();
+        Confinement.Load load = measure(earlierTicks);
         if (mayConfine) {
           decide(load);
         }
       }
     } catch (IOException | UncheckedIOException failure) {
       // As when clients have taken every file descriptor.
+      spare.after(0);
       LoggerFactory.getLogger(ThreadPlacer.class).debug("Cannot look at the threads", failure);
     }
   }
@@ -155,9 +172,7 @@ public final class ThreadPlacer {
     kernel.setCores(thread, confinement.isConfined() ? share : all);
   }
 
-  private Confinement.Load measure() throws IOException {
-    Map<Integer, Kernel.Ticks> earlierTicks = ticks;
-    ticks = kernel.ticks();
+  private Confinement.Load measure(Map<Integer, Kernel.Ticks> earlierTicks) {
     long nowNanos = System.nanoTime();
     double spanNanos = nowNanos - lookedNanos;
     lookedNanos = nowNanos;

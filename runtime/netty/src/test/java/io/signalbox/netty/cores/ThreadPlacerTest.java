@@ -54,7 +54,8 @@ class ThreadPlacerTest {
             name -> Optional.of(Duration.ofMillis(1)).filter(_ -> name.equals("placed-loop")),
             all,
             own,
-            rest);
+            rest,
+            new SpareCores(0, _ -> {}));
     placer.look(true);
     placer.look(true);
 
