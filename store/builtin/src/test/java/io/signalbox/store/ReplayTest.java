@@ -79,6 +79,36 @@ class ReplayTest {
     assertHasTheLastValues(story);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"store-sync-sections", "store-sync-order"})
+  void aNodeThatIsSlowToLoadStandsInForAPeerWhoseLogHangs(String hungLoop) {
+    Story story = afterManyWrites(3);
+    SimulatedCluster cluster = story.cluster;
+    int leader = story.status().leader().orElseThrow();
+    int slow = (leader + 1) % 3;
+    cluster.process(slow).kill();
+    cluster.start(slow);
+    cluster
+        .loops(slow)
+        .computeIfAbsent("store-shard-0", _ -> cluster.process(slow).newLoop())
+        .stall(Duration.ofSeconds(60));
+    story.letPass(2000);
+    story.write(1);
+
+    cluster.loops((leader + 2) % 3).get(hungLoop).stall(Duration.ofSeconds(60));
+
+    // The order log would carry a small write by itself.
+    List<Mutation> sets =
+        IntStream.range(0, 30)
+            .<Mutation>mapToObj(it -> new Mutation.Set(Story.key(-1000 - it), valueOf(it)))
+            .toList();
+    Runnable write =
+        () ->
+            assertThat(story.commit(Transaction.blind(sets))).isInstanceOf(Outcome.Committed.class);
+    assertThat(story.time(write)).isLessThan(Duration.ofSeconds(4));
+    assertHasTheLastValues(story);
+  }
+
   /** Each key is written a few times, so the order of the replay shows. */
   private static Story afterManyWrites(int nodes) {
     Story story = new Story(nodes, LARGE_PIECES);

@@ -135,6 +135,14 @@ public record GossipView(
     return report(voter).filter(it -> it.obstacle().isEmpty() && it.order().isJoined()).isPresent();
   }
 
+  /** Whether a node logs what it is sent, clients reach it, and there is a leader that hears it. */
+  public boolean helpsToCommit(int node) {
+    return couldLead(node)
+        && !hasStuckDisk(node)
+        && !outOfReach.contains(node)
+        && leader().flatMap(this::report).filter(it -> it.hears().contains(node)).isPresent();
+  }
+
   /** The room for the order log that every node has. */
   public long orderRoomBytes(StoreTuning own) {
     return Math.min(leastOrderBytes, own.maxOrderBytes());
