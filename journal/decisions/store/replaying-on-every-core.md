@@ -101,9 +101,9 @@ By the table below, each GB of a node's log costs 1.8 s. **With no log at all th
 | 10 to 16.6 | It fetches what it has missed, with its main thread 60 to 90% busy. | 3.5 |
 | 16.6 to 18.3 | It applies what it has logged since. | 4 |
 
-That is about 60 s of CPU beside the main job, which leaves four or five more cores idle in scraps. **If it got all of those, it would still need 9 s.** Even with half the log and no absence it took 10.5 s.
+That is about 60 s of CPU beside the main job, which leaves four or five more cores idle in scraps. **If it got all of those, it would by arithmetic still need 9 s.** Even with half the log and no absence it took 10.5 s.
 
-**The backlog waits for no timer or window.** Two or three cores are idle, one of which the launcher keeps for the disk's interrupts. Its first two whole seconds get 60,000 to 116,000 writes, and its last three 168,000 to 175,000.
+**The backlog lacks CPU.** Only two or three cores are idle, one of which the launcher keeps for the disk's interrupts. Its first two whole seconds get 39,000 to 116,000 writes, and its last three 168,000 to 175,000.
 A replay compiles none of a store's code for serving, so in the first five seconds the compilers take about four cores. The store takes eight, where it later needs six for more writes. A warm-up would move that work into the outage.
 
 ## Less to replay
