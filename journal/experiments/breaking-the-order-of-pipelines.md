@@ -18,7 +18,7 @@ A model that wrote none of it read 414229ff, 4c3407f6, a6fcb6d8, 5c08c0ee and 9f
 | 1 s in every 3, once it had withdrawn | 7 |
 | 1 s in every 8, on 598691b2 | 65 in the first 24 s, and then 9 and 8 |
 
-**2. On 598691b2, two stalls of all servers bring back one that is still slow.** A stall now counts for 30 s, so the first rest of 8 s no longer outlasts the time for which all look alike. The phases are `warm 50;link:40 17;stalls:500 6;same 8;same 8;same 8;same 8`.
+**2. On 598691b2, two stalls of all servers bring back one that is still slow.** A stall now counts for 30 s, so the first rest of 8 s no longer outlasts the time for which all look alike. The phases are `warm 50;link:40 17;stalls:500 6;same 8;same 8;same 8;same 8`. It [was then fixed](../bugs/requests/bug-slow-owners-came-and-went.md#with-rare-pauses).
 The server returned both times, for 14.5 and 5.8 s. The others' p99 was then 121 to 186 ms, and 4 to 26 before and after, at a steal of up to 13%. On 247c11b0, just before that fix, it stayed out in the one run. No fix had been tried when this was written.
 
 ## What held

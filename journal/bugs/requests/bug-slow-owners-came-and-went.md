@@ -25,3 +25,7 @@ In two runs of five or six minutes there were 58 and 41 withdrawals. Of those, 1
 A server whose pauses have ended now returns up to 24 s later.
 
 **Test.** `SlowOwnerTest.aServerThatPausesRarelyButLongWithdrawsAtItsSecondPauseAndReturnsOnceTheyEnd`.
+
+**That fix had a fault,** which the same model found. Two stalls of all servers now made them look alike for 30 s, so one that was still slow returned after its 8 s. The others' p99 was 121 to 186 ms for up to 15 s.
+A server that is still slow by the limit at which it withdrew now rests for 32 s. `OutlierDetectorTest.norDoStallsOfEveryServerWhichCountForLonger` shows that. Nobody has run it on real processes.
+In those 30 s a server that newly turns slow must still be slower than the stalls were, or it stays an owner.

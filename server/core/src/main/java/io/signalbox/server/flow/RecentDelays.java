@@ -11,6 +11,7 @@ import java.util.Deque;
  */
 public final class RecentDelays {
   public static final Duration SPAN = Duration.ofSeconds(6);
+  public static final Duration LONGEST_SPAN = Duration.ofSeconds(30);
 
   /** A probe that took this long has kept the next from being made, and counts for that too. */
   private static final Duration LONG = Duration.ofMillis(100);
@@ -37,7 +38,7 @@ public final class RecentDelays {
 
   /** For a server's own stalls. The longer one was, the longer it counts, up to half a minute. */
   public static RecentDelays ofOwnStalls() {
-    return new RecentDelays(Duration.ofSeconds(30));
+    return new RecentDelays(LONGEST_SPAN);
   }
 
   public void add(long nanos, long nowNanos) {

@@ -84,6 +84,19 @@ class OutlierDetectorTest {
   }
 
   @Test
+  void norDoStallsOfEveryServerWhichCountForLonger() {
+    start(4);
+    delays.replaceAll(_ -> RecentDelays.ofOwnStalls());
+    IntUnaryOperator slow = server -> server == 0 ? 90 : 3;
+    run(10, slow);
+    run(1, _ -> 500);
+    for (int second = 0; second < 60; second++) {
+      run(1, slow);
+      assertThat(isWithdrawn(0)).isTrue();
+    }
+  }
+
+  @Test
   void halfTheServersStayOwnersAndTheSlowestIsNotAmongThem() {
     start(4);
     run(2, server -> server == 0 ? 30 : 3);
