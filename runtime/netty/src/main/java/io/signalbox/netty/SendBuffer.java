@@ -6,11 +6,16 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 
 /**
  * Memory that the kernel can read, into which all of one loop's links copy their small frames. Each
  * link has one <i>run</i> of it, and one task sends them all. So a small frame costs no object and
  * no task, and leaves nothing in its link that the collector must follow.
+ *
+ * <p>A crowd's sends take nearly half of a loop's time, and its other requests should get on to the
+ * store meanwhile. So they give way to waiting tasks, but none does so twice. See
+ * journal/decisions/requests/sends-give-way.md.
  */
 final class SendBuffer {
   /** In place of where a run begins. */
@@ -27,17 +32,28 @@ final class SendBuffer {
    */
   private static final int MAX_BYTES_WITH_BODIES = 32 * 1024;
 
+  /** Its room comes free only once all has been sent. */
+  private static final int MAX_BYTES_TO_GIVE_WAY = CAPACITY_BYTES / 2;
+
   private final ByteBuffer bytes = ByteBuffer.allocateDirect(CAPACITY_BYTES);
   private final long address = MemorySegment.ofBuffer(bytes).address();
   private final List<LinkOutput> senders = new ArrayList<>();
   private final Executor loop;
+  private final Predicate<Runnable> giveWay;
   private final Runnable sendAll = this::sendAll;
   private int end;
+
+  /** The first so many senders have given way. */
+  private int overdue;
 
   @SuppressWarnings("unused") // Without it, the compiler would drop the reads.
   private long prefetched;
 
-  SendBuffer(Executor loop) {
+  /**
+   * @param giveWay tells whether it will run the rest of the sends later, after other work
+   */
+  SendBuffer(Executor loop, Predicate<Runnable> giveWay) {
+    this.giveWay = giveWay;
     this.loop = loop;
   }
 
@@ -102,12 +118,25 @@ final class SendBuffer {
     // A link that has room again may be given more at once, and then joins the end of the list.
     for (int i = 0; i < senders.size(); i++) {
       if (i % LinkOutput.PREFETCHED_AT_ONCE == 0) {
+        if (mayGiveWayAt(i) && giveWay.test(sendAll)) {
+          senders.subList(0, i).clear();
+          overdue = senders.size();
+          return;
+        }
         prefetch(i, Math.min(senders.size(), i + LinkOutput.PREFETCHED_AT_ONCE));
       }
       senders.get(i).sendRun();
     }
     senders.clear();
+    overdue = 0;
     end = 0;
+  }
+
+  private boolean mayGiveWayAt(int sender) {
+    return sender > 0
+        && sender >= overdue
+        && senders.size() - sender >= LinkOutput.PREFETCHED_AT_ONCE / 2
+        && end <= MAX_BYTES_TO_GIVE_WAY;
   }
 
   /** No miss could overlap another across a system call. */
