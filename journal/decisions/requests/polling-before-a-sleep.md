@@ -64,6 +64,25 @@ A loop looks at its sockets for up to 1 ms before it sleeps, and yields between 
 
 **It costs CPU at light loads.** Each loop that polls can take a whole core, though only from the idle half of the machine.
 
+## The result
+
+Three runs in turn with ZooKeeper, on the 32 cores, each on a fresh cluster. The host stole 6/7/2 core-seconds from us in 33 s, and 1/0/0 from ZooKeeper. No answer was wrong.
+
+    bin/measure signalbox --servers 3 'survey warm:32:10 lock:24:1 get:1:100 set:8:150000 lock:7:1'
+
+| Operations a second | Signalbox | ZooKeeper | Ratio of medians | 0.6, on another host | Cores: ours; ZooKeeper's |
+|---|---|---|---|---|---|
+| A lock with 24 contenders | 370/385/412 | 397/430/408 | **0.94** | 0.72 | 5 to 6; 1.7 |
+| with 7, which nothing was tuned to | 498/528/535 | 446/494/477 | 1.11 | | 7; 1.9 |
+| Gets by 1 | 3,722/3,064/3,103 | 2,505/2,540/2,344 | 1.24 | 0.84 | 5; 0.7 |
+| Sets of 150 kB by 8 | 1,509/1,552/1,622 | 1,267/1,552/1,739 | 1.00 | 0.81 | 9; 4 |
+
+The lock is still behind. It is the first row after a short warm-up, so cold code may be why it is below the slices. **The p99 of those gets is 1.5 to 1.6 ms, and ZooKeeper's 0.5 to 0.7.** We did not take it without polling, so polling may be the cause.
+
+**The main job** ran once, at 50,000 writes a second on 500,000 znodes, with polling allowed and forbidden in turns of 4 s. Only 11 of the 32 cores were idle, so by the rule nothing polls at that rate or above.
+Once the compilers had settled, the seconds' medians were 9.1 to 9.9 ms where it was allowed, and 9.7 to 9.9 where not. Their p99 were 16 to 18 ms, and 16 to 45. The host stole 0.7 cores.
+It was not timed at a lower rate, or on separate machines, where a store node with idle cores may poll. Nor were the other workloads timed with polling.
+
 ## What stands in the way
 
 This is a hand-over with polling, on the 32 cores and with the trace on.
