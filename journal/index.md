@@ -8,17 +8,17 @@ If you are new here, begin with [the twenty to read first](read-first.md).
 | Area | What it covers | Decisions | Bugs |
 |---|---|---|---|
 | architecture | The goals, the store contract, the keys and the modules | [12](#decisions-architecture) |  |
-| store | Raft, replication, disks and FoundationDB | [31](#decisions-store) | [62](#bugs-store) |
-| requests | The read and write paths, contention and their speed | [36](#decisions-requests) | [16](#bugs-requests) |
+| store | Raft, replication, disks and FoundationDB | [31](#decisions-store) | [64](#bugs-store) |
+| requests | The read and write paths, contention and their speed | [38](#decisions-requests) | [17](#bugs-requests) |
 | sessions | Handshakes, heartbeats, expiry, ephemerals and locks | [28](#decisions-sessions) | [61](#bugs-sessions) |
-| watches | Subscriptions, events and catching up after a reconnect | [25](#decisions-watches) | [53](#bugs-watches) |
+| watches | Subscriptions, events and catching up after a reconnect | [25](#decisions-watches) | [56](#bugs-watches) |
 | clients | The wire protocol and the client libraries | [7](#decisions-clients) | [26](#bugs-clients) |
 | capacity | Overload, memory, quotas and a full store | [17](#decisions-capacity) | [37](#bugs-capacity) |
 | security | ACLs, authentication, TLS and the audit log | [8](#decisions-security) | [13](#bugs-security) |
 | recovery | Backup, restore, the archive and the standby | [17](#decisions-recovery) | [59](#bugs-recovery) |
 | migration | Import, export and planned moves | [7](#decisions-migration) | [29](#bugs-migration) |
 | operations | Installing, upgrading, monitoring and the commands | [27](#decisions-operations) | [35](#bugs-operations) |
-| testing | The simulator, the checkers and the benchmark | [27](#decisions-testing) | [9](#bugs-testing) |
+| testing | The simulator, the checkers and the benchmark | [28](#decisions-testing) | [9](#bugs-testing) |
 
 The [measurements](#measurements) and the [experiments](#experiments) are not divided by area.
 
@@ -97,15 +97,17 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-08 [One receipt for a transaction](decisions/requests/one-receipt-for-a-transaction.md)
 - 2027-01-08 [The first cuts in the request path](decisions/requests/first-cuts-in-the-request-path.md)
 - 2027-01-08 [Warming up a cold JVM](decisions/requests/warming-up.md)
+- 2027-01-10 [A crowd's sends give way](decisions/requests/sends-give-way.md)
 - 2027-01-10 [A few clients that wait](decisions/requests/a-few-clients-that-wait.md)
 - 2027-01-10 [A server waits for memory, and for TCP](decisions/requests/waiting-for-memory.md)
 - 2027-01-10 [A session that is behind](decisions/requests/a-session-that-is-behind.md)
-- 2027-01-10 [A slow owner withdraws](decisions/requests/a-slow-owner-withdraws.md)
+- 2027-01-10 [A slow owner withdraws](decisions/requests/a-slow-owner-withdraws.md) · current, with [two corrections](bugs/requests/bug-slow-owners-came-and-went.md)
 - 2027-01-10 [Cores of their own for the relays](decisions/requests/cores-for-relays.md) · current, but a process now [returns to its share sooner](decisions/requests/keeping-to-the-dealt-cores.md)
 - 2027-01-10 [Counting descendants](decisions/requests/counting-descendants.md)
 - 2027-01-10 [Encoding in place, and what a transaction as bytes could save](decisions/requests/encoding-in-place.md)
 - 2027-01-10 [Keeping to the dealt cores, and a gentler pace for herds](decisions/requests/keeping-to-the-dealt-cores.md) · current, but a process now [returns after 4 s](decisions/requests/one-share-for-all-servers.md)
 - 2027-01-10 [One share of the cores for all servers](decisions/requests/one-share-for-all-servers.md)
+- 2027-01-10 [Polling before a sleep](decisions/requests/polling-before-a-sleep.md)
 - 2027-01-10 [Sockets that wait for input are triggered by edge](decisions/requests/clients-sockets-by-edge.md)
 - 2027-01-10 [The ledger of a write, and what could be struck from it](decisions/requests/the-ledger-of-a-write.md)
 - 2027-01-10 [What TLS and large values still cost](decisions/requests/tls-and-large-values.md)
@@ -299,6 +301,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [A quiet host, and a floor](decisions/testing/a-quiet-host-and-a-floor.md)
 - 2027-01-10 [A share of the cores for each test](decisions/testing/a-share-of-the-cores-for-each-test.md)
 - 2027-01-10 [Every operation beside ZooKeeper](decisions/testing/the-survey.md)
+- 2027-01-10 [The tests that changed for speed](decisions/testing/the-tests-that-changed-for-speed.md)
 
 ## Bugs
 
@@ -363,10 +366,12 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [`force-rejoin` gave up a node that was only paused](bugs/store/bug-force-rejoin-gave-up-a-paused-node.md)
 - 2027-01-09 [`force-rejoin` left transactions half done](bugs/store/bug-a-force-tore-transactions.md)
 - 2027-01-10 [A late status stopped FoundationDB's commits](bugs/store/bug-a-late-status-stopped-foundationdbs-commits.md)
+- 2027-01-10 [A loading node did not stand in for a hung peer](bugs/store/bug-a-loading-node-did-not-stand-in.md)
 - 2027-01-10 [A store node never gave up on a client that had gone silent](bugs/store/bug-a-store-node-never-gave-up-on-a-silent-client.md)
 - 2027-01-10 [An empty node was sent its data twice](bugs/store/bug-an-empty-node-was-sent-its-data-twice.md)
 - 2027-01-10 [An overload of FoundationDB expired idle clients](bugs/store/bug-an-overload-of-foundationdb-expired-idle-clients.md)
 - 2027-01-10 [Damage to a log was found only at the next start](bugs/store/bug-logs-were-never-scrubbed.md)
+- 2027-01-10 [Five voters were announced too early](bugs/store/bug-five-voters-were-announced-too-early.md)
 - 2027-01-10 [FoundationDB refused counts and multis within the limits](bugs/store/bug-foundationdb-refused-counts-and-multis-within-the-limits.md)
 - 2027-01-10 [One hung file harmed the whole store, or ended its node](bugs/store/bug-one-hung-file-harmed-the-whole-store.md)
 - 2027-01-10 [Slow storage was taken for a queue](bugs/store/bug-slow-storage-was-taken-for-a-queue.md)
@@ -389,6 +394,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [A recursive remove got NOTEMPTY for a subtree that nobody touched](bugs/requests/bug-a-quiet-subtree-was-called-not-empty.md)
 - 2027-01-10 [A slow store, or a library's exception, could stop a server](bugs/requests/bug-a-slow-store-or-a-library-could-stop-a-server.md)
 - 2027-01-10 [A write took effect behind one that had thrown](bugs/requests/bug-a-write-landed-behind-one-that-threw.md)
+- 2027-01-10 [Slow owners came and went, and one that paused rarely stayed](bugs/requests/bug-slow-owners-came-and-went.md)
 
 ## Bugs: sessions
 
@@ -501,10 +507,13 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [Sessions were served across a gap in their events](bugs/watches/bug-sessions-were-served-across-a-gap.md) · replaced in part by [Time passed for a receipt of events](bugs/watches/bug-time-passed-for-a-receipt.md), [An expiry for a gap gave a lock two holders](bugs/watches/bug-a-gap-gave-a-lock-two-holders.md) and [A move copies the watch rows](decisions/migration/a-move-copies-the-watch-rows.md)
 - 2027-01-09 [Time passed for a receipt of events](bugs/watches/bug-time-passed-for-a-receipt.md) · replaced in part by [A listener of a fast stream expired at its next reconnect](bugs/watches/bug-a-fast-listener-expired.md)
 - 2027-01-09 [Whole lists of watches were doubted](bugs/watches/bug-whole-lists-were-doubted.md)
+- 2027-01-10 [A late list woke a spent watch, and invented a deletion](bugs/watches/bug-a-late-list-woke-a-spent-watch.md)
 - 2027-01-10 [A listener that was seconds behind was never served](bugs/watches/bug-a-listener-that-was-behind-was-never-served.md)
 - 2027-01-10 [A login that waited behind a write let an event come after later replies](bugs/watches/bug-a-waiting-login-let-an-event-come-late.md)
 - 2027-01-10 [A lost rack under recursive watches stopped every server](bugs/watches/bug-a-rack-under-recursive-watches-stopped-every-server.md)
+- 2027-01-10 [A new login brought a persistent watch events that replies had passed](bugs/watches/bug-a-login-brought-a-persistent-watch-old-events.md)
 - 2027-01-10 [A replay held back the shared feed](bugs/watches/bug-a-replay-held-back-the-shared-feed.md)
+- 2027-01-10 [A stalled second piece of a list repeated an event](bugs/watches/bug-a-stalled-second-piece-repeated-an-event.md)
 - 2027-01-10 [A watch that was set again made a piece of a list look like its last](bugs/watches/bug-a-watch-set-again-ended-a-list.md)
 - 2027-01-10 [Go got a spent watch's event again if its first connection had had no reply](bugs/watches/bug-go-went-unmarked.md) · replaced in part by [A call of Node.js never ended](bugs/clients/bug-a-call-of-node-never-ended.md)
 - 2027-01-10 [Slow disks sent healthy listeners on](bugs/watches/bug-slow-disks-send-listeners-on.md) · replaced in part by [A replay held back the shared feed](bugs/watches/bug-a-replay-held-back-the-shared-feed.md)
@@ -775,6 +784,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [The main job after the first changes](measurements/the-main-job-after-the-first-changes.md)
 - 2027-01-10 [The main job before and after the order of work](measurements/the-main-job-beside-the-order-of-work.md)
 - 2027-01-10 [The main job with one sync and cores of its own](measurements/the-main-job-with-own-cores.md)
+- 2027-01-10 [The main job's CPU, and its queues](measurements/the-main-jobs-cpu-and-its-queues.md)
 - 2027-01-10 [The promises of 0.6, checked against clients' records](measurements/closing-check-promises.md)
 - 2027-01-10 [What applying costs](measurements/what-applying-costs.md)
 - 2027-01-10 [Where the time goes on one machine](measurements/where-the-time-goes-on-one-machine.md)
@@ -813,8 +823,10 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [Attacking 0.6, and then its fixes](experiments/attacking-0.6-and-its-fixes.md)
 - 2027-01-10 [Breaking the last changes of 0.6](experiments/breaking-the-last-changes.md)
 - 2027-01-10 [Breaking the one sync and the five voters](experiments/breaking-the-one-sync.md)
+- 2027-01-10 [Breaking the order of pipelines, and the withdrawal of a slow owner](experiments/breaking-the-order-of-pipelines.md)
 - 2027-01-10 [Breaking the tree commands](experiments/breaking-the-tree-commands.md)
 - 2027-01-10 [Following the new guides](experiments/following-the-new-guides.md)
 - 2027-01-10 [Racing a few clients, and a slow delete that stopped its server](experiments/racing-a-few-clients.md)
 - 2027-01-10 [Testing the servers of 0.6](experiments/testing-the-servers-of-0.6.md)
 - 2027-01-10 [Trying to break the fixes of 0.6](experiments/trying-to-break-the-fixes-of-0-6.md)
+- 2027-01-10 [Trying to break the store's new start and catching up](experiments/breaking-the-new-start.md)
