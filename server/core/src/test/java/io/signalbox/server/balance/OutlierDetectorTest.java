@@ -3,6 +3,7 @@ package io.signalbox.server.balance;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.server.flow.RecentDelays;
 import io.signalbox.server.schema.sessions.Pace;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clusters of detectors, whose delays depend on who has withdrawn. */
 class OutlierDetectorTest {
@@ -94,6 +96,20 @@ class OutlierDetectorTest {
       run(1, slow);
       assertThat(isWithdrawn(0)).isTrue();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Stalls of every server hide a slow one for 30 s",
+      withExceptions = KnownBug.class)
+  void aServerThatTurnsSlowSoonAfterSuchStallsWithdraws() {
+    start(4);
+    delays.replaceAll(_ -> RecentDelays.ofOwnStalls());
+    run(1, _ -> 500);
+    run(10, _ -> 3);
+    run(2, server -> server == 0 ? 90 : 3);
+
+    KnownBug.showsIn(() -> assertThat(isWithdrawn(0)).isTrue());
   }
 
   @Test
