@@ -21,11 +21,15 @@ In two runs of five or six minutes there were 58 and 41 withdrawals. Of those, 1
 
 **Cause.** One stall is never enough, and each was forgotten after 6 s.
 
-**Fix.** A loop's own stall counts for 60 times its length, up to 30 s. Slow trips to the store still count for 6 s, since a stall that all servers share makes them look alike for that long.
-A server whose pauses have ended now returns up to 24 s later.
+**Fix.** A loop's stall of 250 ms is enough by itself if it had another in the last 30 s. It still counts for only 6 s.
 
-**Test.** `SlowOwnerTest.aServerThatPausesRarelyButLongWithdrawsAtItsSecondPauseAndReturnsOnceTheyEnd`.
+**Two fixes failed before that,** and a model that tested each on real processes found how.
 
-**That fix had a fault,** which the same model found. Two stalls of all servers now made them look alike for 30 s, so one that was still slow returned after its 8 s. The others' p99 was 121 to 186 ms for up to 15 s.
-A server that is still slow by the limit at which it withdrew now rests for 32 s. `OutlierDetectorTest.norDoStallsOfEveryServerWhichCountForLonger` shows that. Nobody has run it on real processes.
-In those 30 s a server that newly turns slow must still be slower than the stalls were, or it stays an owner.
+| Commit | What it did | What went wrong |
+|---|---|---|
+| 598691b2 | A stall counted for 60 times its length, up to 30 s. | Two stalls of all servers made them look alike for 30 s. One that was still slow returned after its 8 s, and the others' p99 was 121 to 186 ms for up to 15 s. One that newly turned slow was hidden. |
+| 1faf4df7 | Also, a server that only looked quick beside the others rested for 32 s. | Each server measured a shared stall up to 100 ms differently, and so forgot it up to 6 s apart. The last to forget looked slow, and three of four servers were out. |
+
+An old stall is evidence about the next one, and not about the present.
+
+**Tests.** `SlowOwnerTest.aServerThatPausesRarelyButLongWithdrawsAtItsSecondPauseAndReturnsOnceTheyEnd`, and the three of `OutlierDetectorTest` that use `ofOwnStalls`.

@@ -21,14 +21,11 @@ final class OutlierDetector {
   /** By then the ticks of the others show whether they have become slow too. */
   private static final Duration CONFIRMATION = Duration.ofMillis(300);
 
-  /** How long it must be quick before it returns. */
-  private static final Duration FIRST_REST = RecentDelays.SPAN.plusSeconds(2);
-
   /**
-   * The least rest of one that only looks quick because the others have become slow. It outlasts
-   * the time for which shared stalls make every server look alike.
+   * How long it must be quick before it returns. That outlasts the time for which stalls of the
+   * store make every server look alike.
    */
-  private static final Duration REST_IF_ALL_ARE_SLOW = RecentDelays.LONGEST_SPAN.plusSeconds(2);
+  private static final Duration FIRST_REST = RecentDelays.SPAN.plusSeconds(2);
 
   private static final Duration MAX_REST = Duration.ofMinutes(4);
 
@@ -132,9 +129,6 @@ final class OutlierDetector {
     }
     long neededNanos =
         away.wasRelieved ? Math.min(RESTS_IF_RELIEVED * restNanos, MAX_REST.toNanos()) : restNanos;
-    if (delayNanos > limitBeside(typicalNanos(away.othersThen))) {
-      neededNanos = Math.max(neededNanos, REST_IF_ALL_ARE_SLOW.toNanos());
-    }
     boolean isWellWithin = delayNanos <= (typicalNanos + limitNanos) / 2;
     return (isWellWithin && nowNanos - away.quickSinceNanos >= neededNanos)
         || (awayNanos > RELIEF.toNanos() && keepsASlowerOneIn(others));

@@ -3,6 +3,7 @@ package io.signalbox.server.flow;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The delay that a probe, made ten times a second, has met several times in the last few seconds.
@@ -11,42 +12,48 @@ import java.util.Deque;
  */
 public final class RecentDelays {
   public static final Duration SPAN = Duration.ofSeconds(6);
-  public static final Duration LONGEST_SPAN = Duration.ofSeconds(30);
 
   /** A probe that took this long has kept the next from being made, and counts for that too. */
   private static final Duration LONG = Duration.ofMillis(100);
 
-  /** More than any one probe counts for. */
+  /** More than any one probe counts for, unless it is a stall that recurs. */
   private static final int PROBES = 3;
 
-  /** Stalls that take a smaller share of the time hardly reach the slowest 1% of writes. */
-  private static final int SPAN_PER_STALL = 60;
+  private static final Duration STALL = Duration.ofMillis(250);
 
-  private record Probe(long nanos, long expiresNanos) {}
+  /** Stalls that are further apart hardly reach the slowest 1% of writes. */
+  private static final Duration RECURRENCE = Duration.ofSeconds(30);
+
+  private record Probe(long endedNanos, long nanos) {}
 
   private final Deque<Probe> probes = new ArrayDeque<>();
-  private final Duration longestSpan;
+  private final boolean remembersStalls;
+  private @Nullable Probe lastStall;
 
-  /** For a delay that all servers may share, and that makes them look alike while it counts. */
   public RecentDelays() {
-    this(SPAN);
+    this(false);
   }
 
-  private RecentDelays(Duration longestSpan) {
-    this.longestSpan = longestSpan;
+  private RecentDelays(boolean remembersStalls) {
+    this.remembersStalls = remembersStalls;
   }
 
-  /** For a server's own stalls. The longer one was, the longer it counts, up to half a minute. */
+  /** For a server's own stalls: one that soon follows another is enough by itself. */
   public static RecentDelays ofOwnStalls() {
-    return new RecentDelays(LONGEST_SPAN);
+    return new RecentDelays(true);
   }
 
   public void add(long nanos, long nowNanos) {
     forget(nowNanos);
-    long spanNanos = Math.clamp(SPAN_PER_STALL * nanos, SPAN.toNanos(), longestSpan.toNanos());
-    probes.add(new Probe(nanos, nowNanos + spanNanos));
+    probes.add(new Probe(nowNanos, nanos));
     if (nanos >= LONG.toNanos()) {
       probes.add(probes.getLast());
+    }
+    if (remembersStalls && nanos >= STALL.toNanos()) {
+      if (lastStall != null && nowNanos - lastStall.endedNanos <= RECURRENCE.toNanos()) {
+        probes.add(probes.getLast());
+      }
+      lastStall = probes.getLast();
     }
   }
 
@@ -72,6 +79,8 @@ public final class RecentDelays {
   }
 
   private void forget(long nowNanos) {
-    probes.removeIf(probe -> nowNanos - probe.expiresNanos > 0);
+    while (!probes.isEmpty() && nowNanos - probes.getFirst().endedNanos > SPAN.toNanos()) {
+      probes.remove();
+    }
   }
 }

@@ -3,7 +3,6 @@ package io.signalbox.server.balance;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.signalbox.fakes.KnownBug;
 import io.signalbox.server.flow.RecentDelays;
 import io.signalbox.server.schema.sessions.Pace;
 import java.util.ArrayList;
@@ -14,7 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clusters of detectors, whose delays depend on who has withdrawn. */
 class OutlierDetectorTest {
@@ -86,7 +84,7 @@ class OutlierDetectorTest {
   }
 
   @Test
-  void norDoStallsOfEveryServerWhichCountForLonger() {
+  void norDoStallsOfEveryServer() {
     start(4);
     delays.replaceAll(_ -> RecentDelays.ofOwnStalls());
     IntUnaryOperator slow = server -> server == 0 ? 90 : 3;
@@ -99,9 +97,6 @@ class OutlierDetectorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Stalls of every server hide a slow one for 30 s",
-      withExceptions = KnownBug.class)
   void aServerThatTurnsSlowSoonAfterSuchStallsWithdraws() {
     start(4);
     delays.replaceAll(_ -> RecentDelays.ofOwnStalls());
@@ -109,7 +104,20 @@ class OutlierDetectorTest {
     run(10, _ -> 3);
     run(2, server -> server == 0 ? 90 : 3);
 
-    KnownBug.showsIn(() -> assertThat(isWithdrawn(0)).isTrue());
+    assertThat(isWithdrawn(0)).isTrue();
+  }
+
+  /** How long each finds a stall depends on where its probe fell. */
+  @Test
+  void noSoundServerWithdrawsAfterStallsThatEachMeasuredDifferently() {
+    start(4);
+    delays.replaceAll(_ -> RecentDelays.ofOwnStalls());
+    for (int round = 0; round < 4; round++) {
+      run(1, server -> 400 + 30 * server);
+      run(12 * round + 2, _ -> 3);
+    }
+
+    assertThat(withdrawals).isZero();
   }
 
   @Test
