@@ -774,6 +774,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-08 [What the redesign gained](measurements/what-the-redesign-gained.md)
 - 2027-01-09 [The results of version 0.4](measurements/results-of-version-0.4.md)
 - 2027-01-10 [A hundred million znodes](measurements/a-hundred-million-znodes.md)
+- 2027-01-10 [After the speed work](measurements/after-the-speed-work.md)
 - 2027-01-10 [Figures from the earlier manual](measurements/figures-from-the-earlier-manual.md)
 - 2027-01-10 [Four times the machines](measurements/four-times-the-machines.md)
 - 2027-01-10 [Ten minutes at the target rate, and faults at 70% of it](measurements/ten-minutes-at-the-target-rate.md)

@@ -5,7 +5,7 @@
 A model that wrote none of the code measured 07f580b0 for [the guide](../../docs/performance.md). A few small fixes followed that commit, and were not timed.
 Each group of runs had a fresh virtual machine with 32 EPYC cores and nothing else. **No answer was wrong, and no session expired.** Every run is here, in order.
 
-[A script](closing-check-figures.sh) has the commands, and each section names its step. [Another](closing-check-figures.py) draws the guide's plots from [their data](closing-check-figures.json).
+[A script](closing-check-figures.sh) has the commands, and each section names its step. [Another](closing-check-figures.py) draws the guide's plots from [their data](closing-check-figures.json), whose latencies are now those of [a later run](after-the-speed-work.md).
 [100 million znodes](a-hundred-million-znodes.md#a-real-node-with-100-million) and [separate machines](four-times-the-machines.md#the-third-question-the-release) have their own entries.
 
 ## The main job beside 0.5
