@@ -69,6 +69,38 @@ The host stole at most 0.11 cores.
 
 Catching up had looked slower on five shared cores. Here it is quicker in every run.
 
+## Which part costs the CPU
+
+Another model timed 31ffb120 in turn with 8906c73a, which has the fixes of bugs and none of the speed work. That was on another Zen 3, with `--rates 100000 --fleet '--seconds 20 --ramp-seconds 40'`, and each side had its own generator.
+
+| | 8906c73a | 31ffb120 |
+|---|---|---|
+| Stolen cores | 1.71/0.09/0.48 | 1.48/0.10/0.02 |
+| Write p50 | 27.4/12.8/15.2 | 24.8/11.8/10.3 |
+| Write p99 | 101/36/34 | 113/21/17 |
+| The servers' CPU | 115/111/118 | 121/117/112 |
+| As a multiple of the generator's, which follows the host's speed | 1.85/1.86/1.90 | 2.00/1.98/2.00 |
+
+For 0.6 above that multiple is 1.85 to 1.88. **So it is the speed work that costs about 7%.** It also takes back the p99 that the fixes seem to have cost. We did not time its changes apart: the servers' shared cores are the first suspect.
+
+## Ten minutes at 150,000
+
+This is one run of 31ffb120 on 32 Zen 5 cores, whose probe takes 15 µs. Nothing else ran but a few shell commands, and 0.09 cores were stolen. No answer was wrong, and no session expired. 0.6 was not run there.
+
+    bin/measure signalbox --rates 150000 --limit 1200 --fleet '--seconds 600 --ramp-seconds 50'
+
+| Acknowledged a second | Write p50 | p90 | p99 | Read p99 | Event p99 | The generator's lag, p99 | Idle cores |
+|---|---|---|---|---|---|---|---|
+| 149,926 | 30 ms | 71 | 426 | 307 | 483 | 165 | 5.9 |
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| The median second's p99 | 128 | 82 | 73 | 78 | 50 | 63 | 51 | 80 | 152 | 93 |
+| The worst second's | 416 | 196 | 160 | 153 | 354 | 385 | 132 | 2,605 | 1,532 | 532 |
+
+No request was unsent or lost. Of 90 million writes 66,707 were refused, some in every second, so they are probably conditional sets that lost. No second had a p99 within 25 ms.
+A write took the servers 96 µs, the store 30 and the generator 45. The generator was late beside idle cores, as in the worst stages above.
+
 ## The goals
 
 The first four rows are from the entries that they link to, and of the commits that those measured.
@@ -80,4 +112,4 @@ The first four rows are from the entries that they link to, and of the commits t
 | All store nodes are killed at 105,000: the first write | 10 to 19 s | 5 s | 9.7/8.4/9.9 s | **Missed.** [The disk, and the JVM's start](../decisions/store/replaying-on-every-core.md#what-stands-in-the-way) |
 | One node restarts there: until it serves | 17 to 34 s | 8 s | 20.8/14.3/18.4 s | **Missed.** [It needs 60 s of CPU beside the main job](../decisions/store/replaying-on-every-core.md#what-stands-in-the-way) |
 | One machine, at a p99 of 25 ms | 100,000, for 25 s | 125,000 for ten minutes, and then 150,000 | 100,000 for 20 s, in all three runs. 125,000 in none. | **Missed.** [The loops are nearly full](the-main-jobs-cpu-and-its-queues.md#what-stands-in-the-way) |
-| One machine, ten minutes at 150,000 | 3.6% of writes failed or were unsent | None | Not run here. One run of three left requests unsent within 20 s. | **Not shown.** [The machine is full](the-main-jobs-cpu-and-its-queues.md#what-stands-in-the-way) |
+| One machine, ten minutes at 150,000 | 3.6% of writes failed or were unsent | None | On a Zen 5, none was unsent and 0.07% were refused, in one run. On the Zen 3, one run of three left requests unsent within 20 s. | **Nearly met on the faster machine only.** [The machine is full](the-main-jobs-cpu-and-its-queues.md#what-stands-in-the-way) |
