@@ -11,7 +11,7 @@ If you are new here, begin with [the twenty to read first](read-first.md).
 | store | Raft, replication, disks and FoundationDB | [31](#decisions-store) | [64](#bugs-store) |
 | requests | The read and write paths, contention and their speed | [38](#decisions-requests) | [17](#bugs-requests) |
 | sessions | Handshakes, heartbeats, expiry, ephemerals and locks | [28](#decisions-sessions) | [61](#bugs-sessions) |
-| watches | Subscriptions, events and catching up after a reconnect | [25](#decisions-watches) | [56](#bugs-watches) |
+| watches | Subscriptions, events and catching up after a reconnect | [25](#decisions-watches) | [57](#bugs-watches) |
 | clients | The wire protocol and the client libraries | [7](#decisions-clients) | [26](#bugs-clients) |
 | capacity | Overload, memory, quotas and a full store | [17](#decisions-capacity) | [37](#bugs-capacity) |
 | security | ACLs, authentication, TLS and the audit log | [8](#decisions-security) | [13](#bugs-security) |
@@ -516,6 +516,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [A stalled second piece of a list repeated an event](bugs/watches/bug-a-stalled-second-piece-repeated-an-event.md)
 - 2027-01-10 [A watch that was set again made a piece of a list look like its last](bugs/watches/bug-a-watch-set-again-ended-a-list.md)
 - 2027-01-10 [Go got a spent watch's event again if its first connection had had no reply](bugs/watches/bug-go-went-unmarked.md) · replaced in part by [A call of Node.js never ended](bugs/clients/bug-a-call-of-node-never-ended.md)
+- 2027-01-10 [Node.js loses a protected event if a read ahead of its login sets the watch](bugs/watches/bug-a-read-ahead-of-a-login-loses-an-event.md)
 - 2027-01-10 [Slow disks sent healthy listeners on](bugs/watches/bug-slow-disks-send-listeners-on.md) · replaced in part by [A replay held back the shared feed](bugs/watches/bug-a-replay-held-back-the-shared-feed.md)
 - 2027-01-10 [Three seeds with a late watch list](bugs/watches/bug-three-seeds-with-a-late-watch-list.md)
 
@@ -822,6 +823,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [A newcomer on Kubernetes and in the code](experiments/a-newcomer-on-kubernetes-and-in-the-code.md)
 - 2027-01-10 [A shrink over narrow links](experiments/a-shrink-over-narrow-links.md)
 - 2027-01-10 [Attacking 0.6, and then its fixes](experiments/attacking-0.6-and-its-fixes.md)
+- 2027-01-10 [Breaking late watch lists, polling and a slow server's return](experiments/breaking-late-lists-and-polling.md)
 - 2027-01-10 [Breaking the last changes of 0.6](experiments/breaking-the-last-changes.md)
 - 2027-01-10 [Breaking the one sync and the five voters](experiments/breaking-the-one-sync.md)
 - 2027-01-10 [Breaking the order of pipelines, and the withdrawal of a slow owner](experiments/breaking-the-order-of-pipelines.md)
