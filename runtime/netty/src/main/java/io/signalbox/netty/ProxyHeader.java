@@ -1,5 +1,7 @@
 package io.signalbox.netty;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -8,9 +10,11 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.ProtocolDetectionState;
+import io.netty.handler.codec.haproxy.HAProxyCommand;
 import io.netty.handler.codec.haproxy.HAProxyMessage;
 import io.netty.handler.codec.haproxy.HAProxyMessageDecoder;
 import io.netty.handler.codec.haproxy.HAProxyProtocolVersion;
+import io.netty.handler.codec.haproxy.HAProxyProxiedProtocol;
 import io.netty.handler.codec.haproxy.HAProxyProxiedProtocol.AddressFamily;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetAddress;
@@ -18,6 +22,8 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +43,13 @@ final class ProxyHeader extends ChannelInboundHandlerAdapter {
 
   /** Balancers send some dozens. No budget counts these. */
   private static final int MAX_BYTES = 2048;
+
+  /** Of version 1, with its end. */
+  private static final int MAX_LINE_BYTES = 107;
+
+  private static final Pattern LINE =
+      Pattern.compile(
+          "PROXY (?:UNKNOWN(?: [^\r]*)?|(TCP[46]) (\\S+) (\\S+) (\\d{1,5}) (\\d{1,5}))\r\n");
 
   private final InetSocketAddress proxy;
   private final Consumer<InetSocketAddress> named;
@@ -110,18 +123,44 @@ final class ProxyHeader extends ChannelInboundHandlerAdapter {
     abort.run();
   }
 
-  /** Netty's decoder would wait for the end of a line that is no header, or for 64 kB of one. */
+  /**
+   * Leaves only version 2 to Netty's decoder. That would wait for the end of a line that is no
+   * header, or for 64 kB of one, and it refuses a line with port 0.
+   */
   private static final class Signature extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
       int length = lengthOf(in);
-      if (length > 0 && length <= MAX_BYTES) {
-        context.pipeline().replace(this, null, new HAProxyMessageDecoder());
-      } else if (Math.max(length, in.readableBytes()) > MAX_BYTES
-          || HAProxyMessageDecoder.detectProtocol(in).state() == ProtocolDetectionState.INVALID) {
+      var detected = HAProxyMessageDecoder.detectProtocol(in);
+      boolean isLine = detected.detectedProtocol() == HAProxyProtocolVersion.V1;
+      int leastBytes = length > 0 ? length : in.readableBytes() + 1;
+      if (detected.state() == ProtocolDetectionState.INVALID
+          || leastBytes > (isLine ? MAX_LINE_BYTES : MAX_BYTES)) {
         in.skipBytes(in.readableBytes());
         throw new DecoderException("no header of the PROXY protocol");
+      } else if (length > 0 && isLine) {
+        out.add(parse(in.readString(length, ISO_8859_1)));
+        context.pipeline().remove(this);
+      } else if (length > 0) {
+        context.pipeline().replace(this, null, new HAProxyMessageDecoder());
       }
+    }
+
+    /** The message checks its addresses and ports. */
+    private static HAProxyMessage parse(String line) {
+      Matcher words = LINE.matcher(line);
+      if (!words.matches()) {
+        throw new DecoderException("no line of the PROXY protocol");
+      }
+      boolean isKnown = words.group(1) != null;
+      return new HAProxyMessage(
+          HAProxyProtocolVersion.V1,
+          HAProxyCommand.PROXY,
+          isKnown ? HAProxyProxiedProtocol.valueOf(words.group(1)) : HAProxyProxiedProtocol.UNKNOWN,
+          words.group(2),
+          words.group(3),
+          isKnown ? Integer.parseInt(words.group(4)) : 0,
+          isKnown ? Integer.parseInt(words.group(5)) : 0);
     }
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -33,6 +34,9 @@ class ProxyHeaderTest {
         Arguments.of("PROXY TCP4 192.0.2.1 192.0.2.9 1000 2181\r\n", CLIENT),
         Arguments.of("PROXY TCP6 ::ffff:192.0.2.1 ::1 1000 2181\r\n", CLIENT),
         Arguments.of("PROXY UNKNOWN\r\n", PROXY),
+        Arguments.of("PROXY UNKNOWN " + "x".repeat(91) + "\r\n", PROXY),
+        Arguments.of(
+            "PROXY TCP4 192.0.2.1 192.0.2.9 0 0\r\n", new InetSocketAddress("192.0.2.1", 0)),
         Arguments.of(binary("2111000cc0000201c000020903e80885"), CLIENT),
         Arguments.of(binary("21110011c0000201c000020903e80885ea00020102"), CLIENT),
         Arguments.of(binary("20000000"), PROXY));
@@ -59,6 +63,10 @@ class ProxyHeaderTest {
         "PROXY TCP4 a.example 192.0.2.9 1000 2181\r\n",
         "PROXY TCP4 192.0.2.1 192.0.2.9 70000 2181\r\n",
         "PROXY TCP4 192.0.2.1\r\n",
+        "PROXY TCP4 192.0.2.1 192.0.2.9 1000 2181\n",
+        "PROXY TCP4 192.0.2.1 192.0.2.9 -1 2181\r\n",
+        "PROXY TCP4 ::1 ::1 1000 2181\r\n",
+        "PROXY UNKNOWN " + "x".repeat(92) + "\r\n",
         "PROXY " + "x".repeat(200) + "\r\n",
         binary("2111ffff"),
         binary("21110002c000"),
@@ -73,6 +81,14 @@ class ProxyHeaderTest {
     assertThat(socket.isAborted).isTrue();
     assertThat(socket.named).isEmpty();
     assertThat(socket.passedOn()).isEmpty();
+  }
+
+  @Test
+  void aLineThatIsTooLongIsRefusedBeforeItEnds() {
+    String longest = "PROXY UNKNOWN " + "x".repeat(92);
+
+    assertThat(new Socket(longest).isAborted).isFalse();
+    assertThat(new Socket(longest, "x").isAborted).isTrue();
   }
 
   private static final class Socket {
