@@ -321,6 +321,17 @@ class KeeperTest {
   }
 
   @Test
+  void aShortRecursiveListPassesManyClosedNodesInFewTrips() {
+    client.makeDirectory("/t", 8000);
+    client.must(Client.times(7000, i -> Client.restrict("/t/%05d".formatted(i), 30)));
+
+    long before = rig.store.counts().reads();
+    assertThat(client.call(listRecursive("/t", 2)).children())
+        .containsExactly("/t/07000", "/t/07001");
+    assertThat(rig.store.counts().reads() - before).isLessThan(500);
+  }
+
+  @Test
   void itsMultiReadHasMoreStepsItsOwnFailuresAndWatches() {
     client.make("/a", "/a/b", "/c");
 

@@ -59,6 +59,9 @@ record ListRecursive(Request.ListRecursive request) implements ReadOperation {
     /** The nodes that have been missed. They are taken to be listed, so no more are asked for. */
     private long awaited;
 
+    /** The nodes that may not be read. So many more are asked for, which doubles them a trip. */
+    private long closed;
+
     private long examined;
     private long chars;
 
@@ -69,7 +72,7 @@ record ListRecursive(Request.ListRecursive request) implements ReadOperation {
     }
 
     long room() {
-      return request.limit() - paths.size() - awaited;
+      return request.limit() - paths.size() - Math.max(0, awaited - closed);
     }
 
     boolean isTooLarge() {
@@ -81,9 +84,11 @@ record ListRecursive(Request.ListRecursive request) implements ReadOperation {
 
     void addChildren(String parent) {
       String after = "";
-      for (long left = tree.visible(parent).children().count(); left > 0 && room() > 0; ) {
+      long all = tree.visible(parent).children().count();
+      for (long left = all; left > 0 && room() > 0; ) {
         // It must not depend on what has been missed, or the next look would ask for other rows.
-        int count = (int) Math.min(left, Math.max(MIN_NAMES, request.limit()));
+        int count =
+            (int) Math.min(left, Math.max(Math.max(MIN_NAMES, all - left), request.limit()));
         long likely = Math.min(count, room());
         examined += likely;
         tree.view().expect(ReadView.weightOfNodes(likely));
@@ -111,6 +116,8 @@ record ListRecursive(Request.ListRecursive request) implements ReadOperation {
       } else if (caller.effort() <= maxEffort && node.allows(Permission.READ, caller)) {
         paths.add(path);
         chars += path.length();
+      } else {
+        closed++;
       }
     }
   }
