@@ -94,6 +94,29 @@ class PagesTest {
         .containsExactly("00002", "00003");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCursorOutlastsAnyNumberOfOtherPages(boolean areItsOwn) {
+    Rig lone = new Rig(1);
+    Client lister = lone.connect(0);
+    lister.makeDirectory("/d", 4);
+    String wide = "/" + "w".repeat(1000);
+    lister.makeDirectory(wide, 1500);
+    long cursor = read(lister, page("/d", 2, 0, false)).cursor();
+    lister.must(delete("/d/00000"), delete("/d/00001"));
+
+    // So many that one shares its loop.
+    for (int i = 0; i < (areItsOwn ? 1 : 4); i++) {
+      Client pager = areItsOwn ? lister : lone.connect(0);
+      for (long next = 0; next != -1; ) {
+        next = read(pager, page(wide, 1, next, false)).cursor();
+      }
+    }
+
+    assertThat(read(lister, page("/d", 2, cursor, false)).names())
+        .containsExactly("00002", "00003");
+  }
+
   @Test
   void anotherServerFindsTheCursorsChildOrSaysThatItCannot() {
     client.makeDirectory("/d", 4);

@@ -97,7 +97,7 @@ final class HeavyRead {
     this.places = places;
     this.context = places.here.context();
     this.step = step;
-    this.question = ask(places.cursors.resolve(step.calls()));
+    this.question = ask(places.cursors.resolve(step));
   }
 
   private Question ask(List<Call> calls) {
@@ -176,7 +176,7 @@ final class HeavyRead {
   private void finish(long version, List<Reply> replies) {
     requireNonNull(endTurn).run();
     step.account().whenClosed(null);
-    places.cursors.remember(question.calls.getFirst().request(), replies.getFirst());
+    places.cursors.remember(step, replies.getFirst());
     places.keeper.noteRead(question.calls.getFirst().request());
     step.answered(version, replies);
   }

@@ -20,6 +20,9 @@ public interface ReadStep {
 
   Credentials credentials();
 
+  /** Its connection's own. */
+  Cursors cursors();
+
   /** If not, and the reads turn out to be large or to need more trips, they get no replies. */
   default boolean mayBeHeavy() {
     return true;

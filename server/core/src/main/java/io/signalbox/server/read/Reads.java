@@ -69,7 +69,7 @@ public final class Reads {
     this.context = context;
     this.heavy =
         new HeavyRead.Places(
-            new HeavyReads(context), onBulkLoop, new Cursors(), new KeeperNotice(context));
+            new HeavyReads(context), onBulkLoop, Cursors.ofALoop(), new KeeperNotice(context));
     this.lightBytes = context.settings().tuning().lightReadBytes() / WEIGHT_OF_A_BYTE;
     this.usualBytes = context.settings().tuning().usualNodeBytes() / WEIGHT_OF_A_BYTE;
   }

@@ -5,6 +5,7 @@ import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
 import io.signalbox.server.auth.Credentials;
 import io.signalbox.server.flow.Account;
+import io.signalbox.server.read.Cursors;
 import io.signalbox.server.read.ReadStep;
 import io.signalbox.server.schema.keys.Watch;
 import io.signalbox.server.txn.ReadRunner;
@@ -58,6 +59,14 @@ final class ReadingStep extends Step implements ReadStep {
   @Override
   public Credentials credentials() {
     return session.connection.credentials();
+  }
+
+  @Override
+  public Cursors cursors() {
+    if (session.cursors == null) {
+      session.cursors = Cursors.ofAConnection();
+    }
+    return session.cursors;
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.Handshake;
 import io.signalbox.protocol.Reply;
 import io.signalbox.protocol.Request;
+import io.signalbox.server.read.Cursors;
 import io.signalbox.server.read.Reads;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.events.ChangeFeeds;
@@ -66,6 +67,9 @@ public final class Session extends StepQueue implements CallHandler {
   private int bigReceipts;
 
   private long attachedVersion;
+
+  /** Null until it asks for a page. */
+  @Nullable Cursors cursors;
 
   /** Whether a timer will end the wait of a stranger's call. */
   private boolean isTimingStranger;

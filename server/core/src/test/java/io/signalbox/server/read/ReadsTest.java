@@ -87,6 +87,11 @@ class ReadsTest {
     }
 
     @Override
+    public Cursors cursors() {
+      return Cursors.ofAConnection();
+    }
+
+    @Override
     public Account account() {
       return this;
     }
