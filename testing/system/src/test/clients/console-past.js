@@ -48,6 +48,9 @@ async function tour(browser) {
     (await card('Watches').locator('td code').allInnerTexts()).forEach((path) => watched.add(path));
   }
   assert.equal(watched.size, 450);
+  await follow('← Previous page', card('Watches'));
+  await page.getByText('201 to 400 of 450', { exact: true }).waitFor();
+  assert.ok((await card('Watches').boundingBox()).y < 100, 'another page of a list begins at that list');
 
   await follow('Overview');
   await follow('Who?', row('/mine/007'));
@@ -60,6 +63,10 @@ async function tour(browser) {
   await see(/Added up at .* UTC/);
 
   await page.setViewportSize({ width: 390, height: 700 });
+  await open('du?path=/');
+  await see('/mine');
+  const data = await page.locator('td.number:visible').last().boundingBox();
+  assert.ok(data.x + data.width <= 390, 'a size is on the screen');
   for (const hash of ['top', 'top?by=path&sort=reads']) {
     await open(hash);
     await page.locator('th:visible', { hasText: hash === 'top' ? 'Requests/s' : 'Reads/s' }).waitFor();

@@ -228,6 +228,19 @@ class InspectorTest {
   }
 
   @Test
+  void noPercentileIsAboveTheSlowestRequest() {
+    rig.store.setSyncTime(Duration.ofMillis(210));
+    answer(() -> inspector.overview(OPERATOR));
+    Duration start = rig.now();
+    first.must(create("/slow", PERSISTENT));
+    double tookMillis = rig.now().minus(start).toNanos() / 1e6;
+    rig.runFor(ofSeconds(1));
+
+    assertThat(answer(() -> inspector.overview(OPERATOR)).writes().p99Millis())
+        .isBetween(0.9 * tookMillis, tookMillis);
+  }
+
+  @Test
   void aHeldSemaphoreIsNotFree() {
     first.must(create("/semaphore", PERSISTENT), create("/semaphore/lease", EPHEMERAL));
 

@@ -154,7 +154,7 @@ class ServerAdminTest {
   void aLatencyOnABoundCountsBelowIt() {
     Latencies latencies = new Latencies();
     for (long nanos : new long[] {0, 25_000_000, 25_000_001, Long.MAX_VALUE / 2}) {
-      latencies.record(nanos);
+      latencies.record(nanos, 0);
     }
     assertThat(Latencies.boundNanos(6)).isEqualTo(25_000_000);
     assertThat(latencies.buckets()).containsExactly(1, 0, 0, 0, 0, 0, 1, 1, 0, 0, 0, 0, 0, 0, 0, 1);

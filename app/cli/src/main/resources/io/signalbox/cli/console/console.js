@@ -48,6 +48,9 @@ let clusterName;
 /** Names the present entry of the browser's history, once its page has been scrolled to where it was. */
 let scrolledEntry;
 
+/** The number of the card whose pager was last used. */
+let pagedCard;
+
 /** The login lasts as long as the tab, and no other tab or site can use it. */
 async function ask(question, parameters = {}, login = sessionStorage.getItem('login')) {
   const response = await fetch(`api/${question}?${new URLSearchParams(parameters)}`, {
@@ -126,7 +129,11 @@ function go(hash) {
 function restoreScroll() {
   if (!history.state) history.replaceState(`scroll ${Math.random()}`, '');
   scrolledEntry = history.state;
-  scrollTo(0, Number(sessionStorage.getItem(scrolledEntry)));
+  const saved = sessionStorage.getItem(scrolledEntry);
+  // Another page of a list begins at that list, which may be far down.
+  const list = saved === null && [...main.querySelectorAll('.card')][pagedCard];
+  pagedCard = undefined;
+  scrollTo(0, list ? list.getBoundingClientRect().top + scrollY - 14 : Number(saved));
 }
 
 function searchForm(name, page, value) {
@@ -221,6 +228,9 @@ history.scrollRestoration = 'manual';
 addEventListener('scroll', () => scrolledEntry && sessionStorage.setItem(scrolledEntry, scrollY));
 document.querySelectorAll('header a').forEach((link) => {
   link.onclick = () => { if (link.hash === location.hash) route(); };
+});
+main.addEventListener('click', ({ target }) => {
+  pagedCard = [...main.querySelectorAll('.card')].indexOf(target.closest('.paging a')?.closest('.card'));
 });
 addEventListener('hashchange', route);
 document.addEventListener('visibilitychange', showStaleness);

@@ -123,9 +123,9 @@ export const number = (value) => Math.round(value).toLocaleString('en');
 
 export const count = (value, thing) => `${number(value)} ${thing}${value === 1 ? '' : 's'}`;
 
-export function size(bytes) {
-  const power = Math.floor(Math.log2(bytes || 1) / 10);
-  return power === 0 ? `${bytes} B` : `${(bytes / 1024 ** power).toFixed(1)} ${'kMGTP'[power - 1]}B`;
+export function size(bytes, kilo = 1024) {
+  const power = [1, 2, 3, 4, 5].filter((each) => bytes >= kilo ** each).length;
+  return power === 0 ? `${bytes} B` : `${(bytes / kilo ** power).toFixed(1)} ${'kMGTP'[power - 1]}B`;
 }
 
 export const millis = (value) => `${value < 100 ? value.toFixed(1) : number(value)} ms`;

@@ -57,7 +57,7 @@ export async function limitsPage(ask) {
     card('Limits', limits.length === 0
       ? empty(hidden > 0 ? 'None that can be shown.' : 'There are none.')
       : table(['Kind', 'Name', '>Writes/s', '>Reads/s', '>Bytes/s', '>Sessions'], limits.map((limit) => [
-        ...subject(limit.subject), bound(limit.writes), bound(limit.reads), bound(limit.bytes, size), bound(limit.sessions),
+        ...subject(limit.subject), bound(limit.writes), bound(limit.reads), bound(limit.bytes, (bytes) => size(bytes, 1000)), bound(limit.sessions),
       ]))),
     card('Bans', bans.length === 0
       ? empty('There are none.')
@@ -70,7 +70,7 @@ export async function sizesPage(ask, { path }, finish) {
   const sizes = await ask('du', { path });
   if (sizes.isComplete) finish();
   const row = (child) => (child.nodes === 0 && child.hidden > 0
-    ? [code(child.path), '', badge('plain', 'hidden by its ACL'), '', '']
+    ? [[code(child.path), ' ', badge('plain', 'hidden by its ACL')], '', '', '', '']
     : [link('du', { path: child.path }, code(child.path)), number(child.nodes), bar([child.nodes / sizes.nodes, 'reads']),
       size(child.bytes), bar([child.bytes / sizes.bytes, 'writes'])]);
   return [
@@ -79,7 +79,8 @@ export async function sizesPage(ask, { path }, finish) {
     sizes.hidden > 0 && notice('plain',
       `ACLs hide ${count(sizes.hidden, 'subtree')} from you, which these figures leave out. 'signalbox du' counts everything.`),
     card(`${count(sizes.nodes, 'node')} and ${size(sizes.bytes)} of data`,
-      sizes.childCount === 0 ? empty('It has no children.') : table(['Child', '>Nodes', '', '>Data', ''], sizes.children.map(row)),
+      sizes.childCount === 0 ? empty('It has no children.') : element('div', { class: 'fits' },
+        table(['Child', '>Nodes', '~', '>Data', '~'], sizes.children.map(row))),
       rest(sizes.childCount, sizes.children.length),
       sizes.isComplete && element('p', { class: 'note plain' },
         `Added up at ${moment(Date.now())}, in ${age(sizes.tookMillis)}. Press Show to do so again.`)),

@@ -36,14 +36,15 @@ export async function overviewPage(ask) {
 
 function tiles({ servers, unanswered, missing, tree, reads, writes, delays }) {
   const isPartial = servers.length > 0 && (!tree || unanswered.length + missing.length > 0);
-  const sum = (field) => number(servers.reduce((total, server) => total + server[field], 0));
+  const total = (field) => servers.reduce((all, server) => all + server[field], 0);
+  const sum = (field) => number(total(field));
   const tail = (traffic) => (traffic.perSecond ? `p99 ${millis(traffic.p99Millis)}` : 'none lately');
   const tile = (name, value, note, isKnown = servers.length > 0) => element('div', { class: 'card tile' },
     element('h2', {}, name), element('strong', {}, isKnown ? value : '?'), dim(isKnown ? note : 'unknown'));
   const all = element('div', { class: 'tiles' },
     tile('Writes a second', number(writes.perSecond), tail(writes)),
     tile('Reads a second', number(reads.perSecond), tail(reads)),
-    tile('Connections', sum('connections'), `${sum('outstanding')} requests waiting`),
+    tile('Connections', sum('connections'), `${count(total('outstanding'), 'request')} waiting`),
     tile('Nodes', number(tree?.nodes), `${number(tree?.ephemerals)} ephemeral`, tree !== undefined),
     tile('Watches', sum('watches'), 'of connected clients'));
   const remarks = [
@@ -68,7 +69,7 @@ function serversCard({ servers, unanswered, missing }) {
       ...missing.map((name) => [code(name), badge('bad', 'missing'), ...blank]),
     ]),
     missing.length > 0 && element('p', { class: 'note plain' },
-      'A missing server is down, or cut off from the store. If it is gone for good, run ', code('signalbox forget ADDRESS'), '.'));
+      'A missing server is down, or cut off from the store. If it is gone for good, run ', element('code', {}, 'signalbox forget ADDRESS'), '.'));
 }
 
 function storeCard({ verdict: summary, notes, nodes }) {

@@ -12,6 +12,8 @@ const [EPHEMERALS, LISTED] = [500, 200];
 /** A session's page reads the names of all its ephemerals, so with more than this it does not refresh. */
 const MAX_REFRESHED = 10_000;
 
+const SHOWN_BYTES = 4096;
+
 const NOT_FOUND = 404;
 
 /** By the parameters of a visit, where its page of children begins. */
@@ -77,7 +79,9 @@ export async function treePage(ask, parameters) {
           : table(['Name', 'Ephemeral owner', '>Children', '>Bytes', '>Modified'], children.map(row))),
       element('div', { class: 'page' },
         card(`Data (${count(stat.bytes, 'byte')}${data.isText ? '' : ', in hexadecimal'})`,
-          stat.bytes === 0 ? empty('It has none.') : element('pre', { class: 'data' }, data.shown, data.isCut && dim(' …'))),
+          stat.bytes === 0 ? empty('It has none.') : element('pre', { class: 'data' }, data.shown, data.isCut && dim(' …')),
+          data.isCut && element('p', { class: 'note plain' },
+            `These are the first ${number(SHOWN_BYTES)}. 'signalbox tree get' prints them all.`)),
         card('Stat', facts([
           stat.owner && ['Owner', sessionLink(stat.owner)],
           ['Created', stat.created ? moment(stat.created) : dim('not recorded')],

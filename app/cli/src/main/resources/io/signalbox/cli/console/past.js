@@ -91,7 +91,7 @@ export async function slowPage(ask, parameters) {
     [badge('warn', request.cause.toLowerCase()), element('div', { class: 'reason' }, request.reason, element('div', {}, stages(request)))],
     [element('div', {}, request.operation, request.result !== 'ok' && dim(` ${request.result}`)),
       request.path === undefined ? badge('plain', 'path hidden') : path(request.path)],
-    [element('div', {}, sessionLink(request.session)), code(request.client), request.users.length > 0 && users({ ids: request.users })],
+    [element('div', {}, request.session ? sessionLink(request.session) : dim('session ended, or hidden')), code(request.client), request.users.length > 0 && users({ ids: request.users })],
     [element('div', {}, moment(request.atMillis)), code(request.server)],
   ];
   return [
@@ -101,7 +101,7 @@ export async function slowPage(ask, parameters) {
         ...causes.map(([name, total]) => [`${name} (${number(total)})`, name === cause, 'slow', { ...span, cause: name }])])),
     gaps(answer),
     answer.thresholdMillis === 0 && notice('plain', 'No server that answered notes slow requests. See the setting log.slow-request.'),
-    card(`${count(all, 'request')} took ${answer.thresholdMillis ? `over ${answer.thresholdMillis} ms` : 'long'}${until ? ` from ${moment((until - seconds) * 1000)} to ${moment(until * 1000)}` : ''}`,
+    card(`${count(cause ? answer.counts[cause.toUpperCase()] ?? 0 : all, 'request')} took ${answer.thresholdMillis ? `over ${answer.thresholdMillis} ms` : 'long'}${until ? ` from ${moment((until - seconds) * 1000)} to ${moment(until * 1000)}` : ''}`,
       numberedPager('slow', parameters, 'skip', SLOWEST, answer.kept),
       answer.requests.length === 0
         ? !skip && empty('None is on record. A server forgets its slow requests when it restarts, but its log has them.')

@@ -45,19 +45,25 @@ public record Overview(
     }
   }
 
-  /** The percentiles are interpolated within buckets that double, and are zero if nothing came. */
+  /**
+   * The percentiles are interpolated within buckets that double, of which the last ends at the
+   * slowest request. They are zero if nothing came.
+   */
   public record Traffic(double perSecond, double p50Millis, double p99Millis) {
     /** From the requests a second in each of the buckets of {@link Latencies}. */
-    static Traffic of(double[] rates) {
+    static Traffic of(double[] rates, long slowestNanos) {
       double total = Arrays.stream(rates).sum();
-      return new Traffic(total, millisAt(0.5 * total, rates), millisAt(0.99 * total, rates));
+      return new Traffic(
+          total,
+          millisAt(0.5 * total, rates, slowestNanos),
+          millisAt(0.99 * total, rates, slowestNanos));
     }
 
-    private static double millisAt(double rank, double[] rates) {
+    private static double millisAt(double rank, double[] rates, long slowestNanos) {
       double below = 0;
       double lowNanos = 0;
       for (int bucket = 0; bucket < Latencies.BOUNDS && rank > 0; bucket++) {
-        double highNanos = Latencies.boundNanos(bucket);
+        double highNanos = Math.min(Latencies.boundNanos(bucket), slowestNanos);
         if (below + rates[bucket] >= rank) {
           return (lowNanos + (highNanos - lowNanos) * (rank - below) / rates[bucket]) / 1e6;
         }

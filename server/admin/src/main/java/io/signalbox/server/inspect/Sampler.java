@@ -5,6 +5,7 @@ import io.signalbox.server.inspect.Overview.Traffic;
 import io.signalbox.server.peers.Lookups;
 import io.signalbox.server.peers.RollCall;
 import io.signalbox.server.peers.ServerReport;
+import io.signalbox.server.peers.ServerReport.Peaks;
 import io.signalbox.server.peers.Servers;
 import io.signalbox.server.report.Latencies;
 import io.signalbox.server.schema.nodes.NodeCounts;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Makes an {@link Overview} of the difference between two rounds of reports. It asks only while
@@ -105,9 +107,9 @@ final class Sampler {
 
   private static Overview compare(Sample before, Sample now) {
     List<Overview.Server> listed = new ArrayList<>();
-    double[] allReads = new double[Latencies.BOUNDS + 1];
-    double[] allWrites = new double[Latencies.BOUNDS + 1];
-    double[] allDelays = new double[Latencies.BOUNDS + 1];
+    Sum allReads = new Sum();
+    Sum allWrites = new Sum();
+    Sum allDelays = new Sum();
     now.replies
         .byServer()
         .forEach(
@@ -115,12 +117,11 @@ final class Sampler {
               ServerReport report = reply.givenReport();
               ServerReport earlier =
                   before.replies.byServer().getOrDefault(member, reply).givenReport();
-              double[] reads = rates(earlier, report, ServerReport::reads);
-              double[] writes = rates(earlier, report, ServerReport::writes);
-              Arrays.setAll(allReads, bucket -> allReads[bucket] + reads[bucket]);
-              Arrays.setAll(allWrites, bucket -> allWrites[bucket] + writes[bucket]);
-              double[] delays = rates(earlier, report, ServerReport::knownDelays);
-              Arrays.setAll(allDelays, bucket -> allDelays[bucket] + delays[bucket]);
+              Sum reads = Sum.between(earlier, report, ServerReport::reads, Peaks::reads);
+              Sum writes = Sum.between(earlier, report, ServerReport::writes, Peaks::writes);
+              allReads.add(reads);
+              allWrites.add(writes);
+              allDelays.add(Sum.between(earlier, report, ServerReport::knownDelays, Peaks::delays));
               listed.add(
                   new Overview.Server(
                       reply.name(),
@@ -130,8 +131,8 @@ final class Sampler {
                       report.connections(),
                       report.outstanding(),
                       report.watches(),
-                      Traffic.of(reads),
-                      Traffic.of(writes)));
+                      reads.traffic(),
+                      writes.traffic()));
             });
     listed.sort(Comparator.comparing(Overview.Server::name));
     return new Overview(
@@ -139,17 +140,44 @@ final class Sampler {
         now.replies.unanswered(),
         now.missing,
         now.tree,
-        Traffic.of(allReads),
-        Traffic.of(allWrites),
-        Traffic.of(allDelays),
+        allReads.traffic(),
+        allWrites.traffic(),
+        allDelays.traffic(),
         List.of());
   }
 
-  private static double[] rates(
-      ServerReport earlier, ServerReport later, Function<ServerReport, long[]> buckets) {
-    double seconds = Math.max(1, later.nowNanos() - earlier.nowNanos()) / 1e9;
-    double[] rates = new double[Latencies.BOUNDS + 1];
-    Arrays.setAll(rates, i -> (buckets.apply(later)[i] - buckets.apply(earlier)[i]) / seconds);
-    return rates;
+  /** The requests a second in each bucket, and what none of them took more than. */
+  private static final class Sum {
+    private final double[] rates = new double[Latencies.BOUNDS + 1];
+    private long slowestNanos;
+
+    static Sum between(
+        ServerReport earlier,
+        ServerReport later,
+        Function<ServerReport, long[]> buckets,
+        Function<Peaks, long[]> peaks) {
+      Sum sum = new Sum();
+      double seconds = Math.max(1, later.nowNanos() - earlier.nowNanos()) / 1e9;
+      Arrays.setAll(
+          sum.rates, i -> (buckets.apply(later)[i] - buckets.apply(earlier)[i]) / seconds);
+      sum.slowestNanos =
+          later.peaks() instanceof Peaks known
+              ? Latencies.slowestNanos(peaks.apply(known), earlier.nowNanos(), later.nowNanos())
+              : Long.MAX_VALUE;
+      return sum;
+    }
+
+    void add(Sum other) {
+      Arrays.setAll(rates, bucket -> rates[bucket] + other.rates[bucket]);
+      slowestNanos = Math.max(slowestNanos, other.slowestNanos);
+    }
+
+    Traffic traffic() {
+      // A loop is counted before its server's report is dated, so a peak can be left out.
+      boolean isPlausible =
+          IntStream.range(0, Latencies.BOUNDS)
+              .noneMatch(i -> rates[i + 1] > 0 && slowestNanos <= Latencies.boundNanos(i));
+      return Traffic.of(rates, isPlausible ? slowestNanos : Long.MAX_VALUE);
+    }
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param delays the same for the waits of those that a limit held back. A server of 0.5 gives none.
  * @param storeNode the address of the one in its process, or empty if there is none. A server of
  *     0.6 does not say.
+ * @param peaks its slowest requests of late. Nor does it give those.
  */
 public record ServerReport(
     String version,
@@ -27,7 +28,11 @@ public record ServerReport(
     long[] reads,
     long[] writes,
     long @Nullable [] delays,
-    @Nullable String storeNode) {
+    @Nullable String storeNode,
+    @Nullable Peaks peaks) {
+
+  /** See {@link Latencies#peaks}. */
+  public record Peaks(long[] reads, long[] writes, long[] delays) {}
 
   public enum State {
     SERVING,
@@ -56,7 +61,11 @@ public record ServerReport(
         clientStats.reads().buckets(),
         clientStats.writes().buckets(),
         clientStats.delays().buckets(),
-        storeNode);
+        storeNode,
+        new Peaks(
+            clientStats.reads().peaks(nowNanos),
+            clientStats.writes().peaks(nowNanos),
+            clientStats.delays().peaks(nowNanos)));
   }
 
   public long[] knownDelays() {

@@ -147,7 +147,7 @@ public final class ServingContext {
     boolean isWrite = request instanceof Request.Write;
     answeredCalls++;
     waitedNanos += nowNanos - arrivedNanos;
-    (isWrite ? writes : reads).record(nowNanos - arrivedNanos);
+    (isWrite ? writes : reads).record(nowNanos - arrivedNanos, nowNanos);
     if (isWrite && reply.refuses(request, ErrorCode.QUOTA_EXCEEDED)) {
       overQuota.increment();
     }
@@ -164,7 +164,7 @@ public final class ServingContext {
 
   /** A limit has held a call back for so long. */
   void noteDelayed(long nanos) {
-    delays.record(nanos);
+    delays.record(nanos, loop.nowNanos());
   }
 
   /** The mean latency of the calls that were answered since this was last asked, or zero. */

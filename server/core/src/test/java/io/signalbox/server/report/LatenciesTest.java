@@ -11,7 +11,7 @@ class LatenciesTest {
   void theMeanSurvivesCenturiesOfWaiting() {
     long nanos = Duration.ofMillis(50).toNanos();
     Latencies latencies = new Latencies();
-    latencies.record(nanos);
+    latencies.record(nanos, 0);
     for (int doublings = 0; doublings < 38; doublings++) {
       latencies.add(new Latencies().add(latencies));
     }
