@@ -115,7 +115,7 @@ public final class Console {
   }
 
   /** What keeps the past. Run it about once a second. */
-  public Runnable newRecorder() {
+  public Recorder newRecorder() {
     return new Recorder(server, questions, judge);
   }
 

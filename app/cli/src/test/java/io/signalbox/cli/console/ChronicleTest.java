@@ -45,8 +45,26 @@ class ChronicleTest {
   void toCopyWhatIsKnownChangesNothing() {
     look(2 * LOOKS_AN_HOUR, 5, true);
 
-    assertThat(past.followedBy(past)).isEqualTo(past);
-    assertThat(Past.NONE.followedBy(past)).isEqualTo(past);
+    assertThat(past.with(past)).isEqualTo(past);
+    assertThat(Past.NONE.with(past)).isEqualTo(past);
+  }
+
+  @Test
+  void aKeeperThatWasAwayTakesInWhatAnotherSawAndEndsIt() {
+    look(2 * LOOKS_AN_HOUR, 5, false);
+    Past keepers = past;
+    look(3, 5, true);
+    Past others = past;
+    past = keepers;
+    look(1, 5, false);
+
+    past = past.with(others.after(keepers.endMillis()));
+    look(1, 5, false);
+
+    assertThat(past.events())
+        .extracting(Past.Event::text)
+        .containsExactly("The server a:2181 is missing.", "The server a:2181 is serving.");
+    assertThat(others.with(past.after(keepers.endMillis()))).isEqualTo(past);
   }
 
   private void look(int times, double p99Millis, boolean isMissing) {
@@ -68,7 +86,7 @@ class ChronicleTest {
       nowMillis += 10_000;
       Chronicle chronicle = new Chronicle(past, nowMillis);
       chronicle.noteServers(overview, 10_000);
-      past = past.followedBy(chronicle.with(overview));
+      past = past.with(chronicle.with(overview));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.signalbox.server.report;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
@@ -56,12 +57,16 @@ public record Past(List<Point> points, List<Event> events) {
         events.stream().filter(it -> it.atMillis <= millis).toList());
   }
 
-  /** With what the other has after this one's end. Past an hour, a minute keeps only one point. */
-  public Past followedBy(Past other) {
-    Past more = other.after(endMillis());
+  /**
+   * With all that the other has, since either may have seen what the other missed. Past an hour, a
+   * minute keeps only one point.
+   */
+  public Past with(Past more) {
     long end = Math.max(endMillis(), more.endMillis());
     List<Point> thinned =
         Stream.concat(points.stream(), more.points.stream())
+            .distinct()
+            .sorted(Comparator.comparingLong(Point::atMillis))
             .collect(groupingBy(it -> it.atMillis / MINUTE_MILLIS, TreeMap::new, toList()))
             .values()
             .stream()
@@ -71,7 +76,11 @@ public record Past(List<Point> points, List<Event> events) {
                         ? Stream.of(merged(minute))
                         : minute.stream())
             .toList();
-    List<Event> all = Stream.concat(events.stream(), more.events.stream()).toList();
+    List<Event> all =
+        Stream.concat(events.stream(), more.events.stream())
+            .distinct()
+            .sorted(Comparator.comparingLong(Event::atMillis))
+            .toList();
     return new Past(thinned, all.subList(Math.max(0, all.size() - MAX_EVENTS), all.size()))
         .after(end - DAY_MILLIS);
   }
