@@ -106,6 +106,35 @@ class AbandonedHandshakeTest {
     assertThatItsWriteNeverLands();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "It looks just like a live client of a server that is slow to take it in",
+      withExceptions = KnownBug.class)
+  void norIfItsServerWasSlowToTakeItIn() {
+    rig.network.delayNewLinks("server-2", ofSeconds(5));
+    abandonANewSession(false);
+
+    assertThatItsWriteNeverLands();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A server does not wait to learn that its answer was taken",
+      withExceptions = KnownBug.class)
+  void norDoesOneThatComesAfterAnAnswerWhichItsClientHasNotTaken() {
+    Client abandoned = new Client(rig, (int) TIMEOUT.toMillis());
+    abandoned.beginToConnect(2);
+    abandoned.stopReading();
+    rig.runFor(ofSeconds(2));
+    rig.connect(1).must(set("/route", "new"));
+
+    abandoned.send(set("/route", "old"));
+    rig.runFor(TIMEOUT);
+
+    String route = observer.call(get("/route", false)).text();
+    KnownBug.showsIn(() -> assertThat(route).isEqualTo("new"));
+  }
+
   private Client abandonANewSession(boolean readsFirst) {
     Client abandoned = new Client(rig, (int) TIMEOUT.toMillis());
     abandoned.pinging = false;
