@@ -73,15 +73,16 @@ public final class Roll {
   public static void run(
       Configuration cluster, RollOptions options, Path file, String job, Consumer<Node> restart) {
     var _ = options.patience();
-    String whole =
-        "%s at %s: %s"
-            .formatted(cluster.get(Settings.CLUSTER_NAME), cluster.get(Settings.STORE_NODES), job);
-    String outcome = Lookout.lend(cluster, it -> new Roll(it, options, file, restart).run(whole));
+    String where =
+        "%s at %s: "
+            .formatted(cluster.get(Settings.CLUSTER_NAME), cluster.get(Settings.STORE_NODES));
+    String outcome =
+        Lookout.lend(cluster, it -> new Roll(it, options, file, restart).run(where, job));
     System.out.println(outcome);
   }
 
-  private String run(String job) {
-    RollNotes notes = plan(job);
+  private String run(String where, String job) {
+    RollNotes notes = plan(where, where + job);
     if (options.isDryRun) {
       for (Node node : notes.left()) {
         System.out.printf("Would restart %s. %s%n", node, verdictOn(node));
@@ -174,11 +175,12 @@ public final class Roll {
   }
 
   /** Nodes that were added since an interruption are restarted too, and removed ones are not. */
-  private RollNotes plan(String job) {
-    Optional<RollNotes> earlier =
+  private RollNotes plan(String where, String job) {
+    Optional<RollNotes> ofCluster =
         options.isAfresh
             ? Optional.empty()
-            : RollNotes.read(file).filter(it -> it.job().equals(job));
+            : RollNotes.read(file).filter(it -> it.job().startsWith(where));
+    Optional<RollNotes> earlier = ofCluster.filter(it -> it.job().equals(job));
     earlier.ifPresent(
         it ->
             System.out.printf(
@@ -192,12 +194,13 @@ public final class Roll {
           "two servers go by the same address: give each its own server.advertised-host");
     }
     nodes.addAll(running);
-    Optional<Node> interrupted =
-        earlier
-            .flatMap(it -> it.left().stream().findFirst())
-            .filter(it -> !it.isStore() && !nodes.contains(it));
+    List<Node> interrupted =
+        ofCluster.stream()
+            .flatMap(RollNotes::mayHaveStopped)
+            .filter(it -> !it.isStore() && !nodes.contains(it))
+            .toList();
     for (String name : servers.absent()) {
-      if (options.includesServers() && !interrupted.equals(Optional.of(new Node(false, name)))) {
+      if (options.includesServers() && !interrupted.contains(new Node(false, name))) {
         System.out.printf(
             "The server %s does not answer, and the others will wait for it.%n", name);
       }

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * How far a roll has come, in a file that lets it carry on after an interruption.
  *
- * @param job tells the cluster and the command. Notes of another job are of no use.
+ * @param job tells the cluster and the command. Another command begins anew.
  * @param left the nodes that are yet to be restarted. A server that was stopped is known only here.
  * @param restarted the last of these may not be back yet
  */
@@ -45,6 +45,11 @@ record RollNotes(String job, String begun, List<Node> left, List<Node> restarted
       // Besides its own exception, Gson passes on whatever a record's constructor throws.
       throw new CommandFailure(file + " is not the notes of a roll: delete it, or name another");
     }
+  }
+
+  /** The node that was being restarted, and the last one that was. */
+  Stream<Node> mayHaveStopped() {
+    return Stream.concat(restarted.reversed().stream().limit(1), left.stream().limit(1));
   }
 
   /** The same, with the node as the one that is being restarted. */

@@ -17,6 +17,8 @@ import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code roll}, {@code local roll} and {@code may-stop}, on real processes. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -96,6 +98,29 @@ class RollTest {
       assertThat(calls.get(2)).isEqualTo(calls.get(1));
       assertThat(directory.resolve("notes")).doesNotExist();
       assertThat(Clients.exists(cluster.connectString(), "/kept")).isTrue();
+    }
+  }
+
+  /** The first command stops a server, and then fails, or ends as if that were starting. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 0})
+  void aMendedCommandBeginsWithTheServerThatTheLastOneLeftDown(int status) throws Exception {
+    try (LocalCluster _ = LocalCluster.up(directory, 1, 3)) {
+      String find =
+          """
+          cd '%s'; signalbox='%s'
+          node=$("$signalbox" local status --dir . | awk -v it="$NODE_HOST:$NODE_PORT" '$4 == it { print $1 }')
+          echo "$node" >>calls
+          """
+              .formatted(directory, Path.of("../../bin/signalbox").toAbsolutePath());
+      String stop = find + "\"$signalbox\" local stop --dir . \"$node\"; exit " + status;
+      assertThat(rollOnly("server", stop, "--wait-seconds=20").status()).isEqualTo(1);
+      String stopped = Files.readString(directory.resolve("calls")).strip();
+
+      String mended = rollOnly("server", find + "exit 7").output();
+
+      assertThat(mended).contains("[1/3]", "exited with 7");
+      assertThat(Files.readAllLines(directory.resolve("calls"))).containsExactly(stopped, stopped);
     }
   }
 
@@ -221,7 +246,11 @@ class RollTest {
   }
 
   private Launcher.Result roll(String command, String... more) {
-    List<Object> words = new ArrayList<>(List.of("roll", "--dir", directory, "--only=store"));
+    return rollOnly("store", command, more);
+  }
+
+  private Launcher.Result rollOnly(String role, String command, String... more) {
+    List<Object> words = new ArrayList<>(List.of("roll", "--dir", directory, "--only", role));
     words.addAll(List.of("--notes", directory.resolve("notes"), "--exec", command));
     words.addAll(List.of(more));
     return Launcher.run(words.toArray());
