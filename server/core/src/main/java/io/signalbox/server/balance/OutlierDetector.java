@@ -62,6 +62,9 @@ final class OutlierDetector {
   /** During its probation, a delay up to this is put down to a node that slows any owner. */
   private long excusedNanos;
 
+  /** The excuse lapses then, unless it is still needed. */
+  private long excuseEndsNanos;
+
   OutlierDetector(long nowNanos) {
     this.probationEndsNanos = nowNanos;
   }
@@ -94,9 +97,13 @@ final class OutlierDetector {
 
   private void stepAsOwner(List<Pace> others, long askedNanos, long nowNanos) {
     boolean isOnProbation = nowNanos - probationEndsNanos < 0;
-    boolean isSlow =
-        delayNanos > limitBeside(typicalNanos(others))
-            && !(isOnProbation && delayNanos <= excusedNanos);
+    boolean isOverLimit = delayNanos > limitBeside(typicalNanos(others));
+    if (nowNanos - excuseEndsNanos > 0) {
+      excusedNanos = 0;
+    } else if (isOverLimit) {
+      excuseEndsNanos = nowNanos + RELIEF.toNanos();
+    }
+    boolean isSlow = isOverLimit && !(isOnProbation && delayNanos <= excusedNanos);
     suspectSinceNanos = isSuspect ? suspectSinceNanos : nowNanos;
     isSuspect = isSlow;
     boolean hasRoom = spare(others) >= 0 && !keepsASlowerOneIn(others);
@@ -119,6 +126,7 @@ final class OutlierDetector {
       if (countOver(slowNanos, others) > countOver(slowNanos, away.othersThen)) {
         // The slowness has gone along with its nodes, and would go on from owner to owner.
         excusedNanos = 2 * away.worstNanos;
+        excuseEndsNanos = nowNanos + 2 * RELIEF.toNanos();
         return true;
       }
     }

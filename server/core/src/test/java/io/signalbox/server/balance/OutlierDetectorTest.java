@@ -45,6 +45,17 @@ class OutlierDetectorTest {
     assertThat(isWithdrawn(0)).isTrue();
   }
 
+  /** As at a cold start, where each owner is slow until it has compiled an owner's code. */
+  @Test
+  void norOneThatHasBeenQuickSince() {
+    start(4);
+    run(10, server -> server == firstOwner() ? 80 : 3);
+    run(25, _ -> 3);
+    run(2, server -> server == 0 ? 100 : 3);
+
+    assertThat(isWithdrawn(0)).isTrue();
+  }
+
   @Test
   void aServerThatIsSlowOnlyWhenItHasWorkIsTriedLessAndLessOften() {
     start(4);
