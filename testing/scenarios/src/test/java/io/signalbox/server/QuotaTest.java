@@ -21,6 +21,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.signalbox.contract.Transaction;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.server.schema.keys.Keyspace;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -385,6 +386,37 @@ class QuotaTest {
     assertThat(client.call(exists("/q/9", false)).stat().getNumChildren()).isGreaterThan(220);
     assertThat(usage()).isEqualTo("count=8041,bytes=8000");
     assertThat(hasUsageLog()).isFalse();
+  }
+
+  @Test
+  void aSetThatRacesACleanupLeavesNoErrorInALargeSubtreeThatIsNeverQuiet() {
+    plant(40, 200);
+    Client owner = rig.connect(2);
+    owner.must(create("/q/z", PERSISTENT), create("/q/mine", EPHEMERAL));
+    setQuota(ROOMY);
+    // The cleanup loses twice, and then deletes a node that is longer than the one that it read.
+    ModelStore.Hold hold = rig.store.holdNext(QuotaTest::deletesMine);
+    int closing = owner.send(close());
+    for (int sets = 1; !owner.hasReply(closing); sets++) {
+      rig.await(hold::hasCaught);
+      other.must(set("/q/mine", "x".repeat(sets)));
+      ModelStore.Hold next = rig.store.holdNext(QuotaTest::deletesMine);
+      hold.release();
+      rig.await(() -> next.hasCaught() || owner.hasReply(closing));
+      hold = next;
+    }
+    List<Hammer> hammers = List.of(new Hammer(rig, 1, n -> create("/q/z/" + n, PERSISTENT)));
+    rig.store.setMaxDelay(Duration.ofMillis(120));
+    Hammer.run(rig, hammers, Duration.ofSeconds(90));
+    Hammer.settle(rig, hammers);
+
+    assertThat(usage())
+        .isEqualTo("count=%d,bytes=8000".formatted(8042 + hammers.getFirst().replies.size()));
+  }
+
+  private static boolean deletesMine(Transaction transaction) {
+    return transaction.mutations().stream()
+        .anyMatch(it -> it.leastKey().equals(Keyspace.child("/q/mine")));
   }
 
   private boolean hasUsageLog() {

@@ -101,7 +101,7 @@ public final class QuotaRecount {
       Usage error = total.minus(moment.counters);
       boolean wasCounted = moment.baseline.isCounted() && !moment.isLogged;
       if (isGivenUp) {
-        close(into -> table.unknownCommit(path, into), moment.counters);
+        close(into -> table.doubt(path, into), moment.counters);
       } else if (wasCounted && error.equals(Usage.ZERO)) {
         counted.accept(total);
       } else if (lastVersion == moment.version) {
@@ -124,7 +124,7 @@ public final class QuotaRecount {
           () -> counted.accept(usage));
     }
 
-    /** Another baseline shows a new quota, another server's recount, or an earlier attempt. */
+    /** Another baseline shows a new quota, a doubt, another recount, or an earlier attempt. */
     private void write(Consumer<TransactionBuilder> change, Runnable then) {
       Quotas.Baseline expected = moment.baseline;
       UnitOfWork amendment =

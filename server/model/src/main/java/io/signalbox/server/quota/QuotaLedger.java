@@ -233,6 +233,11 @@ public final class QuotaLedger {
     }
   }
 
+  /** Has the quotas that it changes counted again, however large and busy they are. */
+  public void doubtCounts(TransactionBuilder into) {
+    changes.keySet().forEach(path -> table.doubt(path, into));
+  }
+
   private void claim(Quota quota, Usage growth, TransactionBuilder into) {
     Usage used = table.usage(quota.path(), view);
     long seed = Hashes.mix(lastPath.hashCode()) + view.version();

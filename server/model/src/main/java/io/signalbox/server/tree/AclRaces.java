@@ -9,13 +9,16 @@ import java.util.Map;
  * go. Whoever may set one could keep a dead client's locks for ever, by setting it again and again.
  * So after one lost race the work places {@code Holds}.
  *
- * <p>Each unit of work has one, which compares the ACLs that its attempts have read.
+ * <p>Each unit of work has one, which compares the ACLs that its attempts have read. It does the
+ * same for data that a quota counts, on which the work depends only until it has lost to a set.
  */
 public final class AclRaces {
   /** The steps of one cleanup lose together, so that a long one is not delayed at every step. */
   private final AclRaces firstStep;
 
   private final Map<String, Integer> aversions = new HashMap<>();
+  private final Map<String, Long> mzxids = new HashMap<>();
+  private boolean hasLostToSet;
   private long lostAtVersion = Holds.NEVER;
   private boolean isUrgent;
   private boolean holdsInAdvance;
@@ -38,6 +41,16 @@ public final class AclRaces {
     if (before != null && before != aversion) {
       firstStep.lostAtVersion = Math.min(firstStep.lostAtVersion, version);
     }
+  }
+
+  /** An attempt deletes a node that a quota counts, and whose data are of this zxid. */
+  void noteCounted(String path, long mzxid) {
+    Long before = mzxids.put(path, mzxid);
+    firstStep.hasLostToSet |= before != null && before != mzxid;
+  }
+
+  boolean hasLostToSet() {
+    return firstStep.hasLostToSet;
   }
 
   /** Has this unit of work place holds though it has not lost yet. */

@@ -399,11 +399,11 @@ public final class TreeTransaction extends Tree {
     Nodes nodes = tables().nodes();
     boolean concernsQuotas = false;
     // Neither sets nor new quotas may keep a cleanup from its nodes.
-    boolean countsExactly = aclRaces == null || !shareAll;
+    boolean ignoresSets = aclRaces != null && hasLostToSet(aclRaces) && shareAll;
     for (PathEntry entry = entries.first(); entry != null && builder.fits(); entry = entry.next()) {
       String path = entry.path();
       // A quota counts from the old length.
-      if (entry.isCounted && entry.stored.exists() && countsExactly) {
+      if (entry.isCounted && entry.stored.exists() && !ignoresSets) {
         entry.used |= Aspect.CONTENT.bit();
       }
       if (!entry.wasVacant() && !entry.uses(Aspect.EVERYTHING)) {
@@ -431,7 +431,10 @@ public final class TreeTransaction extends Tree {
     if (concernsQuotas) {
       startNewQuotas();
     }
-    quotas.finish(!countsExactly, builder);
+    quotas.finish(aclRaces != null && shareAll, builder);
+    if (ignoresSets) {
+      quotas.doubtCounts(builder);
+    }
     if (reserve != null && !growsBesidesNodes) {
       reserve.cover(builder);
     }
@@ -456,6 +459,15 @@ public final class TreeTransaction extends Tree {
       recorder.appendTo(builder, view().version());
     }
     return builder;
+  }
+
+  private boolean hasLostToSet(AclRaces races) {
+    for (PathEntry entry = entries.first(); entry != null; entry = entry.next()) {
+      if (entry.isCounted && entry.stored.exists()) {
+        races.noteCounted(entry.path(), entry.stored.content().mzxid());
+      }
+    }
+    return races.hasLostToSet();
   }
 
   /** Adds the conflicts that it takes the events to know. A delete's can often be one range. */

@@ -62,7 +62,7 @@ public final class Quotas {
    * When a quota's counters were last cleared or corrected.
    *
    * @param versionstamp zero if there is no such quota
-   * @param isCounted whether its whole subtree has been counted since the quota was set
+   * @param isCounted whether its whole subtree has been counted since the quota was set or doubted
    */
   public record Baseline(long versionstamp, boolean isCounted) {}
 
@@ -211,12 +211,13 @@ public final class Quotas {
 
   /** Adds what a recount found to be missing. It conflicts with any change to the baseline. */
   public void correct(String path, Usage error, TransactionBuilder into) {
+    into.dependOn(Keyspace.baseline(path));
     setBaseline(path, true, into);
     add(path, error, 0, into);
   }
 
-  /** Says that the counters may be wrong. It conflicts likewise. */
-  public void unknownCommit(String path, TransactionBuilder into) {
+  /** Says that the counters may be wrong. It conflicts with nothing. */
+  public void doubt(String path, TransactionBuilder into) {
     setBaseline(path, false, into);
   }
 
@@ -228,8 +229,9 @@ public final class Quotas {
     announce(into);
   }
 
-  /** The same transaction must change the baseline. */
+  /** The same transaction must change the baseline. It conflicts with any other that does. */
   public void closeLog(String path, TransactionBuilder into) {
+    into.dependOn(Keyspace.baseline(path));
     logs.close(path, into);
     logs.changeState(path, into);
     announce(into);
@@ -237,7 +239,6 @@ public final class Quotas {
 
   private static void setBaseline(String path, boolean isCounted, TransactionBuilder into) {
     byte[] value = {(byte) (isCounted ? 1 : 0)};
-    into.dependOn(Keyspace.baseline(path));
     into.add(new Mutation.SetVersionstampedValue(Keyspace.baseline(path), 0, value));
   }
 
