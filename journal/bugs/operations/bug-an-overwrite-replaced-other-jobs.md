@@ -12,6 +12,8 @@
 
 **Cost.** `--overwrite` does not undo a client's change to a copied job. Delete that job first.
 
-**What stays.** A copy into another queue that is in use can still overwrite a job, if its own job of that name is older and was set later. An old job's children that the new one lacks are created under it.
+**A second fix.** A copy into another queue still overwrote a job that was made between the original's ctime and mtime, or in the same millisecond, as by one multi. Such a job and a copy that has fallen behind have the same keys, so no rule can tell them apart. A copy that kept its original's ctime would still meet the second case. Now only the original is overwritten, which has its path and its ctime. So `cp --overwrite` no longer refreshes a copied job: it lists it as taken.
 
-**Tests.** `TreeCommandsTest.theJobsOfAQueueThatWasMadeAnewAreNeverOverwritten` and `butTheJobItselfIsAndSoIsACopyThatHasFallenBehind`.
+**What stays.** An old job's children that the new one lacks are created under it.
+
+**Tests.** `TreeCommandsTest.theJobsOfAQueueThatWasMadeAnewAreNeverOverwritten`, `butTheJobItselfIs` and `aJobOfAnotherQueueIsNeverOverwritten`.

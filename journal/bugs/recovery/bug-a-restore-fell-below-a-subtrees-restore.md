@@ -14,6 +14,6 @@ The note has the counter itself and not the step. Steps add up over several rest
 
 **The cost.** The restore of a backup from before a subtree's restore skips at least the highest counter that it set, under every parent. That [has a bound since](bug-a-subtrees-note-used-up-every-counter.md).
 
-**What stays.** `force-rejoin` reads no notes, so it clears no raise that it loses (`BackupUndoTest.soDoesAForceThatLosesIt` is expected to fail). `tree cp` and `tree load` leave none for the counters that they copy.
+**What stays.** `force-rejoin` reads no notes, so it clears no raise that it loses (`BackupUndoTest.soDoesAForceThatLosesIt` is expected to fail).
 
 **Tests.** `UndoTest.itLeavesANoteOfTheCountersThatItSets`, `BackupUndoTest.aLaterRestoreOfANewerBackupClearsTheNamesThatItHasSkipped`.

@@ -12,6 +12,6 @@
 
 **Not chosen.** The whole counter for a queue that is created. To put a deleted queue back is the commonest use, and would do the same harm.
 
-**What stays.** A backup that lacks a queue past ten million does not clear the names of that queue's later restore, as in 0.6. That needs a note with paths, which is a new format. `BackupUndoTest.aBackupThatLacksABusyQueueClearsTheNamesOfItsLaterRestore` is expected to fail.
+**What stays.** The bound [has been raised since](bug-a-loss-after-a-load-repeated-names.md). A backup that lacks a queue past it does not clear the names of that queue's later restore, as in 0.6. That needs a note with paths, which is a new format. `BackupUndoTest.aBackupThatLacksABusyQueueClearsTheNamesOfItsLaterRestore` is expected to fail.
 
 **Test.** `BackupUndoTest.itsNoteDoesNotChargeEveryParentWithABusyQueuesCounter`.

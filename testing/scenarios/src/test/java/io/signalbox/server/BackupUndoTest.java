@@ -31,6 +31,7 @@ import io.signalbox.server.recovery.CounterJump;
 import io.signalbox.server.schema.cluster.Margin;
 import io.signalbox.server.schema.cluster.Timeline;
 import io.signalbox.server.schema.events.Author;
+import io.signalbox.server.schema.nodes.Quotas;
 import io.signalbox.server.tree.PutBack;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -467,6 +468,19 @@ class BackupUndoTest {
     BackupWriter writer = new BackupWriter(file, copy.zxid.join());
     copy.items.values().forEach(writer::add);
     writer.finish();
+  }
+
+  @Test
+  void noQuotaComesBackThatWouldBindNothing() {
+    String tree = "/zookeeper/quota";
+    client.must(QuotaTest.quotaOn("/q", "countHardLimit=100"));
+    backUp();
+    String far = tree + "/" + "x".repeat(Quotas.MAX_PATH_CHARS);
+
+    assertThatThrownBy(() -> undo(tree + "/q", far).run(OPERATOR, _ -> {}))
+        .hasMessageContaining("would be one too many, or its path too long");
+    assertThat(client.call(Client.exists(far + "/zookeeper_limits", false)).error())
+        .isEqualTo(ErrorCode.NO_NODE);
   }
 
   private void restore() {

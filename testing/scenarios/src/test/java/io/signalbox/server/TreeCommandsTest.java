@@ -14,6 +14,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.signalbox.data.access.BlockingStore;
 import io.signalbox.data.archive.Subtree;
 import io.signalbox.data.archive.When;
+import io.signalbox.data.cutover.CounterNote;
+import io.signalbox.data.cutover.LastRestore;
 import io.signalbox.data.cutover.Notes;
 import io.signalbox.data.item.Item;
 import io.signalbox.data.tree.Copy;
@@ -29,6 +31,7 @@ import io.signalbox.data.undo.Deletions;
 import io.signalbox.data.undo.Undo;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.protocol.ErrorCode;
+import io.signalbox.server.schema.cluster.Timeline;
 import io.signalbox.server.schema.events.Author;
 import io.signalbox.server.tree.Edit;
 import io.signalbox.server.tree.Edit.Result;
@@ -48,6 +51,8 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator walks, copies, compares and deletes subtrees of a store that serves. */
@@ -58,6 +63,8 @@ class TreeCommandsTest extends WithOperator {
   private BlockingStore store = ChangeStreamTest.blockingStore(rig, rig.clientLoop);
   private BiConsumer<String, Result> listener = (_, _) -> {};
   private final List<String> said = new ArrayList<>();
+  private Runnable onClock = () -> {};
+  private Instant epoch = Instant.EPOCH;
   private int rate;
   private int runs;
 
@@ -325,20 +332,107 @@ class TreeCommandsTest extends WithOperator {
   }
 
   @Test
-  void butTheJobItselfIsAndSoIsACopyThatHasFallenBehind() {
+  void butTheJobItselfIs() {
     String job = "/q/job-0000000000";
     client.make("/q");
     client.must(create("/q/job-", SEQUENTIAL));
     List<Item.Node> dump = nodes("/q").toList();
     rig.runFor(SOON);
-    copy("/q", "/r", false);
-    rig.runFor(SOON);
     client.must(set(job, "changed"));
 
-    assertThat(copy("/q", "/r", true).count(Result.SET)).isOne();
     Editor editor = editor(false);
     Copy.run(dump.iterator(), "/q", it -> it, Map.of(), true, editor);
     assertThat(editor.count(Result.SET)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobOfAnotherQueueIsNeverOverwritten(boolean isAsOld) {
+    client.make("/q", "/r");
+    if (isAsOld) {
+      client.must(Client.multi(create("/q/job-", SEQUENTIAL), create("/r/job-", SEQUENTIAL)));
+    } else {
+      client.must(create("/q/job-", SEQUENTIAL));
+      rig.runFor(SOON);
+      client.must(create("/r/job-", SEQUENTIAL));
+    }
+    rig.runFor(SOON);
+    client.must(set("/r/job-0000000000", "theirs"), set("/q/job-0000000000", "ours"));
+
+    assertThat(copy("/q", "/r", true).count(Result.ANOTHER_JOB)).isOne();
+
+    assertThat(client.call(get("/r/job-0000000000", false)).text()).isEqualTo("theirs");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UNKNOWN_BUT_COMMITTED", "UNKNOWN_AND_LOST", "UNKNOWN_AND_LATE"})
+  void eachJobIsCreatedOnceThoughItIsConsumedWhileAnOutcomeIsUnknown(ModelStore.Fault fault) {
+    client.make("/q", "/r");
+    client.must(Client.times(200, _ -> create("/q/job-", SEQUENTIAL)));
+    List<String> consumed = new ArrayList<>();
+    Runnable consume =
+        () -> {
+          for (String job : client.call(list("/r", false)).children()) {
+            client.must(Client.delete("/r/" + job));
+            consumed.add(job);
+          }
+        };
+    listener = (_, _) -> consume.run();
+    // The clock is read before each attempt.
+    onClock = consume;
+    rate = 100;
+    rig.store.setProbability(fault, 0.2);
+
+    Editor editor = copy("/q", "/r", false);
+
+    rig.store.setProbability(fault, 0);
+    rig.runFor(Duration.ofSeconds(11));
+    consume.run();
+    assertThat(consumed).doesNotHaveDuplicates().hasSize(200);
+    assertThat(editor.count(Result.CREATED)).isEqualTo(200);
+    assertThat(rig.keys(it -> it.startsWith("T"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500000, false", "100000000, true", "1200000000, false"})
+  void aCopyTellsLaterRestoresOfACounterThatTheyCanAffordToClear(long counter, boolean isTold) {
+    client.make("/q");
+    rig.runFor(Duration.ofSeconds(2));
+    List<Long> noted = new ArrayList<>();
+    List<Long> notedAtCommit = new ArrayList<>();
+    listener = (_, _) -> notedAtCommit.addAll(noted);
+    Editor editor = editor(false);
+    Notes notes =
+        new Notes() {
+          @Override
+          public void leave(LastRestore note, Timeline tree) {
+            noted.add(note.namesSkipped());
+          }
+        };
+    editor.tellOfCounters(new CounterNote(store, notes, () -> epoch).ofCopy());
+
+    Copy.run(nodes("/q").iterator(), "/q", it -> it, Map.of("/q", counter), false, editor);
+
+    assertThat(noted).hasSize(isTold ? 1 : 0).allMatch(it -> it >= counter);
+    assertThat(notedAtCommit).hasSize(isTold ? 1 : 0);
+  }
+
+  @Test
+  void whatAKilledRunLeavesGoesWithARunAWeekLater() {
+    client.make("/q");
+    listener =
+        (_, _) -> {
+          throw new AssertionError("killed");
+        };
+    assertThatThrownBy(() -> copy("/q", "/r", false)).hasMessage("killed");
+    listener = (_, _) -> {};
+    copy("/q", "/s", false);
+    assertThat(rig.keys(it -> it.startsWith("T"))).hasSize(1);
+
+    epoch = epoch.plus(Duration.ofDays(8));
+    copy("/q", "/t", false);
+
+    assertThat(rig.keys(it -> it.startsWith("T"))).isEmpty();
   }
 
   @ParameterizedTest
@@ -682,7 +776,10 @@ class TreeCommandsTest extends WithOperator {
     return new Editor(
         store,
         new Editor.Run(RUN + 100L * runs++, "ann", "desk", "tree", "/t", isDry, rate),
-        () -> Instant.EPOCH.plus(rig.now()),
+        () -> {
+          onClock.run();
+          return epoch.plus(rig.now());
+        },
         said::add,
         listener);
   }

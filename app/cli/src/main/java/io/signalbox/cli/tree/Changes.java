@@ -7,8 +7,10 @@ import io.signalbox.cli.common.Positive;
 import io.signalbox.cli.common.Table;
 import io.signalbox.cli.config.Configuration;
 import io.signalbox.cli.store.ClusterOptions;
+import io.signalbox.cli.transfer.NoteFiles;
 import io.signalbox.cli.transfer.Operator;
 import io.signalbox.cli.transfer.TransferReport;
+import io.signalbox.data.cutover.CounterNote;
 import io.signalbox.data.tree.Editor;
 import io.signalbox.runtime.FormatMismatch;
 import io.signalbox.server.recovery.TransferFailure;
@@ -105,8 +107,13 @@ final class Changes {
       for (int more = 1; more < writers; more++) {
         editor.writeThrough(tree.storeOnNewLoop());
       }
+      var note = new CounterNote(tree.store(), NoteFiles.usual(), InstantSource.system());
+      if (!isDry) {
+        editor.tellOfCounters(note.ofCopy());
+      }
       try {
         work.accept(editor);
+        note.renew();
       } catch (TransferFailure | CommandFailure | FormatMismatch failure) {
         throw new CommandFailure(
             Table.cell(requireNonNull(failure.getMessage()))

@@ -54,12 +54,10 @@ public abstract sealed class Edit {
     public static final Counters NONE = new Counters(0, 0, null);
   }
 
-  /** The times of a job's original, by which it is told from others of its name. */
-  public record Job(long ctime, long mtime) {
-    /** Whether the node is the original, or can be a copy from before its last change. */
-    boolean mayBe(Node node) {
-      long made = node.identity().ctime();
-      return made == ctime || (ctime < made && made < mtime);
+  /** A job's original. Nothing stored tells a copy of it from another queue's job. */
+  public record Job(String path, long ctime) {
+    boolean is(String itsPath, Node node) {
+      return path.equals(itsPath) && ctime == node.identity().ctime();
     }
   }
 
@@ -243,7 +241,7 @@ public abstract sealed class Edit {
               && Arrays.equals(txn.data(path, node), data);
       if (hasAcl && hasData) {
         return Result.UNCHANGED;
-      } else if (!hasData && wanted.job != null && !wanted.job.mayBe(node)) {
+      } else if (!hasData && wanted.job != null && !wanted.job.is(path, node)) {
         return Result.ANOTHER_JOB;
       } else if (!overwrites) {
         return Result.DIFFERS;

@@ -133,8 +133,9 @@ public final class Copy {
     }
     // A line that was written by hand, with no counter above it, means whatever has its path.
     isOfAJob |= node.ctime() != 0 && SequentialName.isBelow(place, parents);
+    editor.noteCounter(Math.max(own, parents));
     var counters =
-        new Edit.Counters(own, parents, isOfAJob ? new Edit.Job(node.ctime(), node.mtime()) : null);
+        new Edit.Counters(own, parents, isOfAJob ? new Edit.Job(node.path(), node.ctime()) : null);
     Edit edit =
         Edit.put(place, node.data(), node.acl(), node.lifespan(), counters, overwrites, ifOrphaned);
     open.push(new Open(edit, node, own, isOfAJob));

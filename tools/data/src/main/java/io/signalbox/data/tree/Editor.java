@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.signalbox.contract.Outcome;
 import io.signalbox.data.access.BlockingStore;
 import io.signalbox.data.stream.StreamState;
+import io.signalbox.data.tree.EditReceipts.Receipt;
 import io.signalbox.server.audit.AuditEvent;
 import io.signalbox.server.recovery.TransferFailure;
 import io.signalbox.server.rules.Order;
@@ -22,14 +23,13 @@ import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -78,8 +78,11 @@ public final class Editor {
       boolean isDry,
       int nodesASecond) {}
 
-  /** One attempt. It has no outcome if there was nothing to commit. */
+  /**
+   * One attempt. It has no outcome if there was nothing to commit, or only its receipt has told.
+   */
   private record Attempt(
+      Receipt receipt,
       List<Edit> edits,
       List<Result> results,
       @Nullable Outcome outcome,
@@ -100,8 +103,10 @@ public final class Editor {
   private final BiConsumer<String, Result> listener;
   private final Deque<Writer> writers = new ArrayDeque<>();
   private final QuotaForecast forecast;
+  private final EditReceipts receipts;
   private final Deque<CompletableFuture<Attempt>> underWay = new ArrayDeque<>();
   private final Map<Result, Long> counts = new EnumMap<>(Result.class);
+  private LongConsumer counterListener = _ -> {};
   private StoreRoom room = StoreRoom.AMPLE;
   private double allowedBatches = 1;
   private long leastNanos = Long.MAX_VALUE;
@@ -123,6 +128,7 @@ public final class Editor {
     this.listener = listener;
     writeThrough(store);
     this.forecast = new QuotaForecast(store);
+    this.receipts = new EditReceipts(store, run.id, clock.instant());
     this.dueNanos = store.nowNanos();
     if (store.look(StreamState::in).format() == 0) {
       throw new TransferFailure("this store is new: start a server on it first");
@@ -134,6 +140,15 @@ public final class Editor {
     // As a client's, its deletions can be undone from an archive.
     var author = new Author(Author.Kind.CLIENT, run.id, run.user, run.host);
     writers.add(new Writer(handle, new ToolTransactions(handle.newQuotaCache(), author)));
+  }
+
+  /** Has it tell of each sequential counter, before any edit that may set that. */
+  public void tellOfCounters(LongConsumer listener) {
+    counterListener = listener;
+  }
+
+  void noteCounter(long nextName) {
+    counterListener.accept(nextName);
   }
 
   public long count(Result result) {
@@ -180,7 +195,7 @@ public final class Editor {
     while (!underWay.isEmpty()) {
       Attempt attempt = store.await(underWay.remove());
       if (attempt.outcome instanceof Outcome.Committed) {
-        noteAll(attempt, Set.of());
+        noteAll(attempt);
       }
     }
   }
@@ -194,6 +209,7 @@ public final class Editor {
         view -> {
           TransactionBuilder draft = new TransactionBuilder();
           if (!Order.isRecorded(order.id(), view)) {
+            receipts.clear(draft);
             Order.requireLoaded(view, draft);
             order.record(view, draft);
           }
@@ -223,14 +239,14 @@ public final class Editor {
       }
       List<Edit> batch = edits.subList(from, to);
       makeRoomFor(batch);
-      finish(store.await(begin(batch, 0, null, Result.UNCHANGED)));
+      finish(await(begin(batch, 0, null, Result.UNCHANGED)));
     }
   }
 
   /** Waits for all that are under way. */
   void drain() {
     while (!underWay.isEmpty()) {
-      finish(store.await(underWay.remove()));
+      finish(await(underWay.remove()));
     }
   }
 
@@ -253,7 +269,7 @@ public final class Editor {
 
   private void makeRoomFor(List<Edit> edits) {
     while (underWay.size() >= (int) allowedBatches) {
-      finish(store.await(underWay.remove()));
+      finish(await(underWay.remove()));
     }
     if (bytesUntilLook <= 0 && !run.isDry) {
       bytesUntilLook = awaitReaders();
@@ -313,43 +329,42 @@ public final class Editor {
     boolean isSlow = !attempt.hasWorked() || attempt.nanos - SLOW.toNanos() > leastNanos;
     allowedBatches =
         Math.clamp(allowedBatches + (isSlow ? -1 : 1) / allowedBatches, 1, MAX_BATCHES);
-    settle(attempt, new HashSet<>());
+    settle(attempt);
   }
 
-  /**
-   * Edits that have failed go again in halves, so that one busy node holds up no others.
-   *
-   * @param mayHaveDeleted the removes of attempts whose outcome is unknown
-   */
-  private void settle(Attempt first, Set<Edit> mayHaveDeleted) {
+  /** An attempt that has not worked by then never will. */
+  private Attempt await(CompletableFuture<Attempt> begun) {
+    Attempt it = store.await(begun);
+    boolean hasLanded = it.outcome instanceof Outcome.Unknown && receipts.hasCommitted(it.receipt);
+    receipts.release(it.receipt);
+    return hasLanded ? new Attempt(it.receipt, it.edits, it.results, null, it.grows, it.nanos) : it;
+  }
+
+  /** Edits that have failed go again in halves, so that one busy node holds up no others. */
+  private void settle(Attempt first) {
     Instant giveUp = clock.instant().plus(PATIENCE);
     Attempt attempt = first;
     for (int failures = 1; !attempt.hasWorked(); failures++) {
       prepareRetry(attempt, giveUp);
       List<Edit> edits = attempt.edits;
-      for (int i = 0; attempt.outcome instanceof Outcome.Unknown && i < edits.size(); i++) {
-        if (attempt.results.get(i) == Result.DELETED) {
-          mayHaveDeleted.add(edits.get(i));
-        }
-      }
       if (edits.size() > 1 && isOfItsEdits(attempt.outcome)) {
         for (var half :
             List.of(
                 edits.subList(0, edits.size() / 2),
                 edits.subList(edits.size() / 2, edits.size()))) {
-          settle(store.await(begin(half, 0, null, Result.UNCHANGED)), mayHaveDeleted);
+          settle(await(begin(half, 0, null, Result.UNCHANGED)));
         }
         return;
       }
-      attempt = store.await(begin(edits, failures, null, Result.UNCHANGED));
+      attempt = await(begin(edits, failures, null, Result.UNCHANGED));
     }
-    if (noteAll(attempt, mayHaveDeleted) instanceof Edit refused) {
+    if (noteAll(attempt) instanceof Edit refused) {
       throw new TransferFailure("a hard quota has no room for " + refused.path());
     }
   }
 
   /** Returns the first edit for which a quota has no room, if any. */
-  private @Nullable Edit noteAll(Attempt attempt, Set<Edit> mayHaveDeleted) {
+  private @Nullable Edit noteAll(Attempt attempt) {
     Edit refused = null;
     for (int i = 0; i < attempt.edits.size(); i++) {
       Edit edit = attempt.edits.get(i);
@@ -357,9 +372,6 @@ public final class Editor {
       if (result == Result.OVER_QUOTA
           || (run.isDry && result == Result.CREATED && !forecast.admits(edit))) {
         refused = refused == null ? edit : refused;
-      } else if (mayHaveDeleted.contains(edit)
-          && (result == Result.NO_NODE || result == Result.DIFFERS)) {
-        note(edit.path(), Result.DELETED);
       } else {
         note(edit.path(), result);
       }
@@ -391,7 +403,7 @@ public final class Editor {
   }
 
   /**
-   * @param order is committed with the one edit
+   * @param order is committed with the one edit, in place of a receipt
    * @param ifRecorded what that came to, if an earlier attempt turns out to have committed
    */
   private CompletableFuture<Attempt> begin(
@@ -401,6 +413,7 @@ public final class Editor {
     long nowMillis = clock.millis();
     StoreRoom found = room;
     boolean shareAll = failures >= FAILURES_BEFORE_SHARING;
+    Receipt receipt = receipts.take();
     Writer writer = writers.remove();
     writers.add(writer);
     return writer
@@ -420,6 +433,8 @@ public final class Editor {
               }
               if (order != null && decision != null && decision.transaction().changesItems()) {
                 order.record(view, decision.transaction());
+              } else if (decision != null) {
+                receipts.write(receipt, decision.transaction());
               }
               return new Seen(view.version(), decision);
             })
@@ -430,6 +445,7 @@ public final class Editor {
               Function<@Nullable Outcome, Attempt> ending =
                   outcome ->
                       new Attempt(
+                          receipt,
                           edits,
                           decision.results(),
                           outcome,

@@ -8,6 +8,7 @@ import io.signalbox.data.access.Progress;
 import io.signalbox.data.archive.PastNode;
 import io.signalbox.data.archive.PastNode.Highest;
 import io.signalbox.data.archive.Subtree;
+import io.signalbox.data.cutover.CounterNote;
 import io.signalbox.data.cutover.Notes;
 import io.signalbox.data.item.Item;
 import io.signalbox.data.item.Items;
@@ -231,7 +232,10 @@ public final class BackupUndo {
           store
               .tryToCommit(
                   version,
-                  List.of(view -> PutBack.transaction(steps, author, nowMillis, view, quotas)))
+                  List.of(
+                      view ->
+                          PutBack.transaction(
+                              QuotaBounds.check(steps, view), author, nowMillis, view, quotas)))
               .getFirst();
       if (outcome == Outcome.Aborted.FULL) {
         throw unfinished("the store is full");

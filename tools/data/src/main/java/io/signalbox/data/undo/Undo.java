@@ -8,6 +8,7 @@ import io.signalbox.data.archive.Gap;
 import io.signalbox.data.archive.PastNode;
 import io.signalbox.data.archive.Subtree;
 import io.signalbox.data.archive.When;
+import io.signalbox.data.cutover.CounterNote;
 import io.signalbox.data.cutover.Notes;
 import io.signalbox.data.stream.StreamReader;
 import io.signalbox.data.stream.StreamState;
@@ -315,7 +316,9 @@ public final class Undo {
     long nowMillis = clock.millis();
     List<Function<ReadView, TransactionBuilder>> decisions = new ArrayList<>();
     for (List<PutBack> batch : batches) {
-      decisions.add(view -> PutBack.transaction(batch, author, nowMillis, view, quotas));
+      decisions.add(
+          view ->
+              PutBack.transaction(QuotaBounds.check(batch, view), author, nowMillis, view, quotas));
     }
     List<Outcome> outcomes = store.tryToCommit(position, decisions);
     if (outcomes.contains(Outcome.Aborted.FULL)) {

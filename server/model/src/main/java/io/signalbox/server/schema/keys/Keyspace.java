@@ -87,6 +87,7 @@ import java.util.List;
  * I               a               vs of the last change in no history      ChangeFeeds
  * h               a, b hash vs    when a hold on that path is due          Holds
  * T     name                      (never there: only conflicted on)
+ *       edit day run slot  a      the last attempt of a tree command       EditReceipts
  * x     slice     a session       last heartbeat, timeout, received, date  ExpiryIndex
  *                 a session epoch the same, of a resumed connection
  * y               a               published ages of versionstamps          ExpiryIndex
