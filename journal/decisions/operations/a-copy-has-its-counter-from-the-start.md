@@ -37,4 +37,5 @@ Only here is there anything to guess, and `DumpCounters` does it before any chan
 - Without one, a name may be sequential if it ends in exactly ten digits with a leading zero, or follows its sibling by one. It is covered if that skips under 100,000 names. Otherwise the load is refused, and prints the line to add.
 - After a prefix that ends in a digit, names count if all of a parent's are under 100,000, or lie close together under a billion.
 - The top of a dump is never refused, since no dump has its parent. If it is in doubt, the load warns and raises nothing.
-- Anything else is taken for a time or an id. That is wrong for scattered jobs over a billion, or over 100,000 after a digit, and a line for their parent mends it.
+- Scattered names count if all are under 2^31, and [are no times](../../bugs/operations/bug-a-load-took-scattered-jobs-for-ids.md).
+- Anything else is taken for a time or an id.

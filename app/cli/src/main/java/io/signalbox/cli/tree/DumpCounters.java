@@ -5,6 +5,7 @@ import io.signalbox.data.tree.PlainDirectory;
 import io.signalbox.data.tree.Subtrees;
 import io.signalbox.server.schema.keys.Paths;
 import io.signalbox.server.schema.nodes.SequentialName;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +35,21 @@ final class DumpCounters {
   /** Ten digits from here on are mostly times in seconds. */
   private static final long FIRST_TIME = 1_000_000_000;
 
+  /** Below this, a longer number may be a priority of Curator's and a sequential suffix. */
+  private static final long FIRST_FINE_TIME = 1_500_000_000;
+
   /** A longer number seldom has so many zeros in its middle. */
   private static final long FIRST_ID = 100_000_000;
+
+  /** All that ten digits can be. */
+  private static final double NUMBERS = 1e10;
+
+  /** Such as 2027013114, down to its milliseconds. */
+  private static final Pattern DATE =
+      Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])[0-3]\\d(\\d\\d){1,3}(\\d{3})?");
+
+  /** A name that is a time is so near to the moment at which its node was made. */
+  private static final long NEAR_SECONDS = Duration.ofDays(366).toSeconds();
 
   /** A parent's child may be sequential, and far above its counter. */
   static final class Doubt extends RuntimeException {
@@ -92,6 +107,8 @@ final class DumpCounters {
     long lowest = Long.MAX_VALUE;
     long highest = -1;
     long highestLine;
+    long times;
+    boolean hasJustTenDigits;
 
     Parent(String place, Item.@Nullable Node node) {
       this.place = place;
@@ -101,7 +118,7 @@ final class DumpCounters {
       this.directory = new PlainDirectory(counter);
     }
 
-    void add(String child, long itsLine) {
+    void add(String child, long itsLine, long ctime) {
       children++;
       directory.add(child);
       if (!Paths.looksNumbered(child) || SequentialName.isBelow(child, counter)) {
@@ -109,6 +126,12 @@ final class DumpCounters {
       }
       SequentialName name = SequentialName.of(child);
       numbered++;
+      String digits = lastDigits(child);
+      if (isTime(digits, ctime)) {
+        times++;
+      } else {
+        hasJustTenDigits |= digits.length() == Paths.SUFFIX_DIGITS;
+      }
       lowest = Math.min(lowest, name.number());
       if (name.number() > highest) {
         highest = name.number();
@@ -133,7 +156,12 @@ final class DumpCounters {
     /** Whatever their prefixes, the ends of longer numbers are seldom all low or all close. */
     void judgeTogether() {
       boolean areClose = numbered > 1 && highest - lowest < CLOSE + CLOSE_A_CHILD * numbered;
-      if (!hasCounter && highest < (areClose ? FIRST_TIME : CHEAP)) {
+      boolean areAllLow =
+          hasJustTenDigits
+              || (times < numbered
+                  && Math.pow(highest / NUMBERS, (double) numbered) < CHEAP / NUMBERS);
+      long bound = areAllLow ? Integer.MAX_VALUE : areClose ? FIRST_TIME : CHEAP;
+      if (!hasCounter && highest < bound) {
         doubtful = highest;
         doubtfulLine = highestLine;
       }
@@ -175,7 +203,7 @@ final class DumpCounters {
       if (open.isEmpty() || !open.peek().place.equals(Paths.parent(place))) {
         open.push(new Parent(Paths.parent(place), null));
       }
-      open.element().add(place, DumpReader.lineOf(node));
+      open.element().add(place, DumpReader.lineOf(node), node.ctime());
     }
     open.push(new Parent(place, node));
   }
@@ -186,6 +214,25 @@ final class DumpCounters {
       close(open.pop());
     }
     return nextNames;
+  }
+
+  private static String lastDigits(String path) {
+    int start = path.length();
+    while (path.charAt(start - 1) >= '0' && path.charAt(start - 1) <= '9') {
+      start--;
+    }
+    return path.substring(start);
+  }
+
+  /** A date, or the seconds since 1970 with any thousandths of them. The ctime may be zero. */
+  private static boolean isTime(String digits, long ctime) {
+    long seconds = Long.parseLong(digits.substring(0, Paths.SUFFIX_DIGITS));
+    long first = digits.length() == Paths.SUFFIX_DIGITS ? FIRST_TIME : FIRST_FINE_TIME;
+    return DATE.matcher(digits).matches()
+        || ((digits.length() - Paths.SUFFIX_DIGITS) % 3 == 0
+            && (ctime == 0
+                ? first <= seconds && seconds < Integer.MAX_VALUE
+                : Math.abs(seconds - ctime / 1000) < NEAR_SECONDS));
   }
 
   private void close(Parent parent) {

@@ -2,8 +2,10 @@ package io.signalbox.cli.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.signalbox.data.item.Item;
+import io.signalbox.fakes.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,12 +15,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DumpCountersTest {
   private static final String BARE = "{\"path\":\"/q\"}";
   private static final String ABSENT = "";
 
   private long liveNextName;
+  private String fields = "";
 
   @ParameterizedTest
   @ValueSource(strings = {BARE, ABSENT, "{\"path\":\"/q\",\"nextSequence\":25000}"})
@@ -81,6 +85,38 @@ class DumpCountersTest {
   }
 
   @Test
+  void scatteredJobsOfAPriorityQueueAreInDoubt() {
+    Stream<String> jobs =
+        LongStream.range(1, 9)
+            .mapToObj(it -> "queue-1%08X%010d".formatted(it % 2, it * 31_000_000));
+
+    assertThatThrownBy(() -> counters(ABSENT, jobs))
+        .isInstanceOfSatisfying(
+            DumpCounters.Doubt.class, it -> assertThat(it.nextName()).isEqualTo(248_000_001));
+  }
+
+  @Test
+  void soAreThoseOverABillionUnlessTheyAreNamedByTheirTimes() {
+    fields = ",\"ctime\":1799582400000";
+
+    assertThatThrownBy(() -> counters(ABSENT, Stream.of("job-1500000123", "job-1500900456")))
+        .isInstanceOf(DumpCounters.Doubt.class);
+    assertThat(counters(ABSENT, days(1_790_000_000L, 86_400))).isEmpty();
+    assertThat(counters(ABSENT, days(1_800_000_005_123L, 1_000_000))).isEmpty();
+    assertThat(counters(ABSENT, new Random(1).longs(50, 1_000_000_000, 9_999_999_999L).boxed()))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Such a name is also a time", withExceptions = KnownBug.class)
+  void evenOnLinesThatHaveOnlyTheirPaths() {
+    Throwable doubt =
+        catchThrowable(() -> counters(ABSENT, Stream.of("job-1500000123", "job-1500900456")));
+
+    KnownBug.showsIn(() -> assertThat(doubt).isInstanceOf(DumpCounters.Doubt.class));
+  }
+
+  @Test
   void numbersThatNoCounterReachesAreNoJobs() {
     assertThat(counters(ABSENT, jobs(4_155_550_100L, 4_155_550_110L))).isEmpty();
   }
@@ -100,7 +136,7 @@ class DumpCountersTest {
 
   private Map<String, Long> counters(String parent, Stream<?> names) {
     List<String> lines = new ArrayList<>(parent.isEmpty() ? List.of() : List.of(parent));
-    names.map("{\"path\":\"/q/%s\"}"::formatted).sorted().forEach(lines::add);
+    names.map(it -> "{\"path\":\"/q/%s\"%s}".formatted(it, fields)).sorted().forEach(lines::add);
     DumpCounters counters =
         new DumpCounters(
             _ -> liveNextName,
