@@ -22,5 +22,6 @@
 | The archive's undo | Compares with the counter already. | Unchanged. |
 
 Ephemerals that a program has numbered in order, below a counter that has moved since, still pass for a queue. Nothing stored tells them apart, and the answer says that it is a guess.
+The proof: under a new parent, two sequential creates of `shard-` leave `shard-0000000000` and `shard-0000000001`, and so do two plain creates of those names. Every create adds to the counter, so both histories leave the same keys and values. Only a flag on each node would differ. That is a new format, which adds to every lock's create, and says nothing of nodes from before it or from ZooKeeper. `InspectorTest.soAreThoseThatAProgramHasNumberedAsItsCounterWould` is expected to fail.
 
 **Tests.** `TreeCommandsTest`, from `aQueueThatGrowsWhileItIsCopiedGoesOnAfterItsLastChild` to `aDrainedQueueThatDiffersStillGetsItsCounter`, and `DumpCountersTest`, `WithoutClientsTest` and `InspectorTest.ephemeralsWhoseNumbersNoCounterGaveAreLocksOfTheirOwn`.

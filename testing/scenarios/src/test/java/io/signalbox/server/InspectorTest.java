@@ -19,6 +19,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.signalbox.data.control.Controls;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.auth.Credentials;
@@ -57,6 +58,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator's questions, across three servers. */
 class InspectorTest {
@@ -175,6 +177,19 @@ class InspectorTest {
     for (String path : List.of("/locks/" + earlier, "/locks/" + later)) {
       assertThat(answer(() -> inspector.lock(STRANGER, path)).path()).isEqualTo(path);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The store has the same keys for a queue",
+      withExceptions = KnownBug.class)
+  void soAreThoseThatAProgramHasNumberedAsItsCounterWould() {
+    first.must(create("/locks", PERSISTENT), create("/locks/shard-0000000000", EPHEMERAL));
+    second.must(create("/locks/shard-0000000001", EPHEMERAL));
+
+    String lock = answer(() -> inspector.lock(STRANGER, "/locks/shard-0000000001")).path();
+
+    KnownBug.showsIn(() -> assertThat(lock).isEqualTo("/locks/shard-0000000001"));
   }
 
   @Test
