@@ -10,13 +10,19 @@ import static io.signalbox.server.Client.set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Loss;
+import io.signalbox.contract.Mutation;
+import io.signalbox.contract.Restart;
 import io.signalbox.data.item.Item;
 import io.signalbox.data.item.ItemScan;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.recovery.TransferAccess;
+import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.events.BackupChangeLog;
 import io.signalbox.server.schema.keys.ItemId;
+import io.signalbox.server.schema.keys.Keyspace;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +37,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup shows one version, and leaves nothing behind, whatever happens meanwhile. */
 class BackupTest {
@@ -109,6 +117,66 @@ class BackupTest {
         .contains(new ItemId.Session(stays.session), new ItemId.Session(comes.session))
         .doesNotContain(new ItemId.Session(goes.session), new ItemId.Path("/goes"));
     assertThat(copy.node("/comes").owner()).isEqualTo(comes.session);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Each round leaves as much to the next", withExceptions = KnownBug.class)
+  void oneEndsThoughWritesOutrunItsReads() {
+    Client writer = rig.connect(0);
+    writer.must(Client.times(300, i -> create("/" + i, new byte[20_000], PERSISTENT)));
+    Copy copy = new Copy(rig);
+    copy.store.setBandwidth(1_000_000);
+    Duration longest = Duration.ZERO;
+    for (int next = 0; !copy.zxid.isDone(); next += 15) {
+      int first = next % 300;
+      Duration sent = rig.now();
+      writer.must(Client.times(15, i -> Client.set("/" + (first + i), "x".repeat(20_000))));
+      longest = Collections.max(List.of(longest, rig.now().minus(sent)));
+      rig.runFor(Duration.ofMillis(200));
+    }
+
+    assertThat(longest).isLessThan(Duration.ofSeconds(1));
+    if (copy.zxid.isCompletedExceptionally()) {
+      assertThat(copy.zxid.exceptionNow()).hasMessageContaining("faster than the backup");
+    }
+    KnownBug.showsIn(() -> assertThat(copy.zxid).isCompleted());
+  }
+
+  enum Sign {
+    LOSS,
+    ROLLBACK,
+    RESTART_THAT_KEPT_ALL
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneThatWakesInAnotherHistoryFails(Sign sign) {
+    rig.connect(0).must(Client.times(20, i -> create("/deep".repeat(i + 1), PERSISTENT)));
+    var store = ChangeStreamTest.blockingStore(rig, rig.clientLoop);
+    rig.server(0).kill();
+    Copy copy = new Copy(rig);
+    rig.await(() -> rig.store.get(Keyspace.backup()) != null);
+    // The backup's start is kept, and the version at which it reads is not.
+    long kept = rig.store.newestVersion() - 1;
+    rig.await(() -> copy.node("/deep") != null);
+    copy.process.pause();
+    rig.runFor(Duration.ofSeconds(1));
+    Mutation signed =
+        switch (sign) {
+          case LOSS -> new Mutation.Set(new Loss(kept).key(), new byte[0]);
+          case ROLLBACK -> new Restart(kept).sign(1);
+          case RESTART_THAT_KEPT_ALL -> new Restart(store.look(ReadView::version)).sign(1);
+        };
+    Regions.write(store, List.of(signed));
+    copy.process.resume();
+    rig.await(copy.zxid::isDone);
+
+    if (sign == Sign.RESTART_THAT_KEPT_ALL) {
+      assertThat(copy.zxid).isCompleted();
+    } else {
+      assertThat(copy.zxid).isCompletedExceptionally();
+      assertThat(copy.zxid.exceptionNow()).hasMessageContaining("lost writes");
+    }
   }
 
   /** A long copy under load leaves millions of names to its first round. */

@@ -11,6 +11,7 @@ import io.signalbox.data.snapshot.Backup;
 import io.signalbox.data.snapshot.Inventory;
 import io.signalbox.data.snapshot.Listeners;
 import io.signalbox.data.snapshot.TakenSeats;
+import io.signalbox.fakes.ModelStore;
 import io.signalbox.fakes.Simulation;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.schema.keys.ItemId;
@@ -26,6 +27,7 @@ import java.util.function.LongConsumer;
 final class Copy implements Backup.Sink {
   final Map<ItemId, Item> items = new LinkedHashMap<>();
   final Simulation.Process process;
+  final ModelStore.Handle store;
   final CompletableFuture<Long> zxid;
   Progress progress = new Progress("", 0, 0);
   private final Rig rig;
@@ -47,7 +49,7 @@ final class Copy implements Backup.Sink {
     this.rig = rig;
     process = rig.simulation.newProcess();
     Loop loop = process.newLoop();
-    var store = rig.store.connect(loop);
+    store = rig.store.connect(loop);
     store.setExtraDelay(delay);
     zxid = Backup.start(loop, store, newId(rig), this, told -> progress = told);
   }

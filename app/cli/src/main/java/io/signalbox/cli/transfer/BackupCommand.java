@@ -20,6 +20,7 @@ import io.signalbox.runtime.Release;
 import io.signalbox.server.recovery.TransferFailure;
 import io.signalbox.server.schema.cluster.Failover;
 import io.signalbox.server.schema.cluster.StoredFormat;
+import io.signalbox.server.schema.cluster.Timeline;
 import io.signalbox.server.schema.events.BackupChangeLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -196,6 +197,7 @@ public final class BackupCommand implements Runnable {
               + " folder's newest. Name a file instead");
     }
     int embargoMillis = store.look(Failover::embargoMillis);
+    Optional<Timeline> branch = store.look(Timeline::in);
     long zxid = target.copyTo(spool, report);
     Move.Standing after = store.look(Move.Standing::in);
     boolean sawServers =
@@ -219,6 +221,9 @@ public final class BackupCommand implements Runnable {
             BackupNote.ancestryOf(store, Instant.now()),
             target.longestTimeoutMillis(),
             Optional.of(source));
+    if (!branch.stream().allMatch(note.timeline()::isOfTheSameCopyAs)) {
+      throw new CommandFailure("the store has begun a new history meanwhile: run this again");
+    }
     new Recovery().noteBranch(note.timeline(), zxid, to.folder(), begun);
     if (!sawServers && move == 0) {
       report.say("No server ran. If none is started again, restore this with --planned-move");

@@ -7,12 +7,15 @@ import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Page;
 import io.signalbox.contract.Query;
 import io.signalbox.contract.ReadResult;
+import io.signalbox.contract.Row;
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.FormatMismatch;
 import io.signalbox.runtime.Loop;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.cluster.Losses;
+import io.signalbox.server.schema.cluster.Restarts;
+import io.signalbox.server.schema.events.ChangeStream;
 import io.signalbox.server.schema.keys.TransactionBuilder;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -22,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One transfer's calls to the store, on one loop. It rides out failures for a while, and runs no
@@ -37,6 +41,10 @@ public final class TransferAccess {
   private final CompletableFuture<?> outcome;
   private long version;
   private long leastTripNanos = Long.MAX_VALUE;
+  private boolean needsOneHistory;
+
+  /** Those of its version. Null unless it needs one history, and has been refreshed. */
+  private @Nullable List<Row> markers;
 
   /** The transfer has ended when the outcome is complete. */
   public TransferAccess(Loop loop, Store store, CompletableFuture<?> outcome) {
@@ -66,6 +74,14 @@ public final class TransferAccess {
 
   public void later(Duration delay, Runnable task) {
     loop.schedule(delay, () -> guard(task));
+  }
+
+  /**
+   * Has each refresh fail if the store has lost writes since the last. A process that was paused
+   * meanwhile has no other sign of that, once the new history has overtaken the old.
+   */
+  public void requireOneHistory() {
+    needsOneHistory = true;
   }
 
   /** Moves to a fresh version. */
@@ -156,12 +172,37 @@ public final class TransferAccess {
     private boolean wasFull;
 
     void refresh(Runnable then) {
+      if (needsOneHistory) {
+        ReadView view = at(ReadView.FRESH);
+        read(
+            view,
+            it -> it.get(ChangeStream.markers()),
+            now -> {
+              moveTo(view.version(), now);
+              then.run();
+            },
+            () -> refresh(then));
+        return;
+      }
       fresh(
           fresh -> {
             version = Math.max(version, fresh);
             noteAnswer();
             then.run();
           });
+    }
+
+    private void moveTo(long fresh, List<Row> itsMarkers) {
+      if (markers != null) {
+        Restarts.requireKept(markers, version, itsMarkers);
+        if (Losses.outlived(markers, version, itsMarkers)) {
+          throw new TransferFailure("the store has lost writes meanwhile: run this again");
+        }
+      }
+      if (fresh >= version) {
+        version = fresh;
+        markers = itsMarkers;
+      }
     }
 
     void skipPast(long zxid, Runnable then) {

@@ -70,6 +70,7 @@ public final class Backup {
 
   private Backup(Loop loop, Store store, long id, Sink sink, Consumer<Progress> progress) {
     this.access = new TransferAccess(loop, store, outcome);
+    access.requireOneHistory();
     this.changeLog = access.tables().changeLog();
     this.id = id;
     this.sink = sink;
@@ -208,7 +209,7 @@ public final class Backup {
           }
           return builder;
         },
-        () -> outcome.complete(version));
+        () -> access.refresh(() -> outcome.complete(version)));
   }
 
   private final class Round {
