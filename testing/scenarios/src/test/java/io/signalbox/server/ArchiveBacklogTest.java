@@ -10,6 +10,7 @@ import static io.signalbox.server.Client.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.data.archive.When;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.server.quota.ArchiveBacklog;
 import io.signalbox.server.schema.events.ChangeStream;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However long an archiver is away, it gets every write that was acknowledged meanwhile. */
 class ArchiveBacklogTest {
@@ -54,6 +56,16 @@ class ArchiveBacklogTest {
     assertThat(write(delete("/locks/a/mine"))).isTrue();
 
     assertThatItGetsEveryWrite();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only the store keeps a backlog", withExceptions = KnownBug.class)
+  void setsGoOnPastTheLimit() {
+    fillTheBacklog();
+
+    boolean isTaken = write(set("/data", bigText()));
+
+    KnownBug.showsIn(() -> assertThat(isTaken).isTrue());
   }
 
   @Test

@@ -280,6 +280,42 @@ class ForkedReadersTest {
     later.must(Client.exists("/kept", false));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soCanOneFromBeforeTheMoveWhichLeavesNoGap(boolean isQuiet) throws IOException {
+    When before = archiving.catchUp();
+    client.must(Client.delete("/kept"));
+    catchUp();
+    Rig moved = move();
+    moved.runFor(rig.now());
+    Client later = moved.connect(0);
+    if (!isQuiet) {
+      later.must(create("/later", PERSISTENT));
+    }
+
+    Archiving there = archiving.movedTo(moved).start().awaitBase().start();
+
+    assertThat(there.archive().gapsAfter(0)).isEmpty();
+    assertThat(there.warnings).isEmpty();
+    long zxid = there.archive().zxidOf(before);
+    assertThat(PastTree.at(there.archive(), zxid, Assertions::fail).knownThrough())
+        .isEqualTo(there.archive().end());
+    var choice = new Deletions.Choice(Set.of(client.session), Optional.empty());
+    var request = new Undo.Request("/kept", "/kept", zxid, choice, false, false);
+    new Undo(there.store, there.archive(), request, there.clock)
+        .run(new Author(Author.Kind.RESTORE, 0, "root", "host"), Notes.NONE, _ -> {});
+    later.must(Client.exists("/kept", false));
+  }
+
+  @Test
+  void aLossJustBeforeAMoveStillLeavesOne() throws IOException {
+    beginBranch();
+
+    Archiving there = archiving.movedTo(move()).start().awaitBase();
+
+    assertThat(there.archive().gapsAfter(0)).isNotEmpty();
+  }
+
   @Test
   void anArchiveThatLacksTheOldStoresLastChangesGetsThemTooButShowsNoTreeWithoutThose()
       throws IOException {

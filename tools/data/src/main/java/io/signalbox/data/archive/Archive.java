@@ -114,6 +114,7 @@ public final class Archive {
   /** Those in which a change after one moment, and through the other, may lie. */
   public List<Gap> gapsBetween(When after, When through) {
     return IntStream.range(1, runs.size())
+        .filter(i -> !runs.get(i).followsOn(runs.get(i - 1)))
         .mapToObj(i -> new Gap(endOf(runs.get(i - 1)), runs.get(i).start()))
         .filter(gap -> after.isBefore(gap.to()) && through.isAfter(gap.from()))
         .toList();

@@ -131,7 +131,10 @@ final class ArchiveWriter {
               ? lastMomentThrough(sharedZxid)
               : new Moment(end().zxid(), Math.min(millis, end().millis()));
       before = before.endedAt(end);
-      host.warn("the archive has %s, and starts a new base".formatted(new Gap(end, start)));
+      Manifest.Run next = before.withRun(stream, branch, start).runs().getLast();
+      if (before.runs().isEmpty() || !next.followsOn(before.runs().getLast())) {
+        host.warn("the archive has %s, and starts a new base".formatted(new Gap(end, start)));
+      }
     }
     segment = ArchiveSegment.create(folder, start);
     isSound = true;

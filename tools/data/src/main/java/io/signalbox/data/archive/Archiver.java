@@ -361,6 +361,9 @@ public final class Archiver {
         kept.changes().stream().findFirst().ifPresent(times::putInOrder);
         StreamPosition start = reader.startOf(fetched);
         Timeline then = branchAfter(start.zxid(), present);
+        if (archive.isOf(stream) && hasOnlyMoved(present, start.zxid())) {
+          start = StreamPosition.ofVersion(Math.min(afterZxid, end().zxid()));
+        }
         archive.beginRun(afterZxid, stream, then, start, times.floorMillis());
         branch = Optional.of(then);
         cursorZxid = 0;
@@ -370,6 +373,15 @@ public final class Archiver {
       store.sleep(PERIOD);
     }
     return false;
+  }
+
+  /** Whether only planned moves, which lose nothing, lie between the archive and the zxid. */
+  private boolean hasOnlyMoved(Timeline present, long zxid) {
+    List<Timeline.Fork> forks =
+        branch.map(present::forksSince).orElse(List.of()).stream()
+            .filter(fork -> fork.lastZxid() <= zxid)
+            .toList();
+    return !forks.isEmpty() && forks.stream().allMatch(it -> it.cause() == Timeline.Cause.MOVE);
   }
 
   /** Names the branch that has the next change after the zxid, so that later forks are noticed. */

@@ -31,7 +31,8 @@ record Manifest(List<Run> runs, List<ClockJump> jumps) {
   private static final String FORMAT = "Signalbox archive, format 1\n";
 
   /**
-   * The files of one unbroken stream. A {@link Gap} lies between any two runs.
+   * The files of one unbroken stream. A {@link Gap} lies between two runs, unless the second {@link
+   * Run#followsOn follows on}.
    *
    * @param branch of the tree's history. Release 0.4 noted none, and passes over it
    * @param segments where each {@link ArchiveSegment} begins; there is at least one
@@ -46,6 +47,13 @@ record Manifest(List<Run> runs, List<ClockJump> jumps) {
       Optional<Moment> end) {
     Moment start() {
       return segments.getFirst();
+    }
+
+    /** Whether only a planned move lies between the run before and this one. */
+    boolean followsOn(Run before) {
+      return stream == before.stream
+          && branch.filter(Timeline::isOfAMove).isPresent()
+          && before.end.filter(it -> it.zxid() == start().zxid()).isPresent();
     }
 
     /** Less what only the old moments need. */

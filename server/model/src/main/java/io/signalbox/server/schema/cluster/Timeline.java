@@ -160,6 +160,10 @@ public record Timeline(
     return lastZxidOf(new Timeline(tree, otherBranch, year, 0)).isPresent();
   }
 
+  public boolean isOfAMove() {
+    return branch < 0;
+  }
+
   public boolean isOfTheSameCopyAs(Timeline other) {
     return tree == other.tree && branch == other.branch;
   }
