@@ -12,8 +12,18 @@
 
 **Cost.** What is left of an old store must be ended, or must answer.
 
-**What stays.** A store that is cut off, or a FoundationDB that is silent, cannot be told from one that is gone, and gets a warning. Watches that an existing session set on so brief a server are not compared.
+**What stays.** Watches that an existing session set on so brief a server are not compared.
 
 **Tests.** `OldStoreTest.aStoreThatOnlyStallsIsNotTakenForGone` and `InterruptedRestoreTest.soDoesOneWhoseSessionsAreNoLongerTheStores`.
 
 **One more way.** A model that attacked this fix restored where the old cluster's `cluster.tls-dir` did not exist. The old store could not even be asked, which also passed for gone, and a lock had two holders. Any failure to reach it now leads to the same check of its ports. Only that model's script has shown this, and no test does.
+
+## A store that is cut off
+
+A store that was cut off, or a FoundationDB that was silent, only got a warning. Nothing on the new side can tell it from one that is gone, so the move is now refused unless every node or coordinator refuses connections, or the operator gives `--old-store-is-stopped`. A forced promotion asks for the same word.
+
+**Cost.** A move between networks that cannot reach each other needs that option, as does one from a FoundationDB whose cluster file is not on this machine.
+
+**What stays.** A firewall that rejects connections looks like a store that has ended, and so does this machine's loopback if the old store was on another's. To ask for the word even then would add it to every move in place.
+
+**Test.** `OldStoreTest.norIsOneThatIsCutOffWithoutTheOperatorsWord`. A silent FoundationDB has none.

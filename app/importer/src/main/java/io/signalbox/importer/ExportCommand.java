@@ -184,7 +184,7 @@ public final class ExportCommand implements Runnable {
           items.forEachRemaining(into::add);
           into.skipVersions(plan.timeline().versionSkips());
           if (!isRehearsal && plan.isWhole()) {
-            try (var finder = new StoreFinder(cluster.configuration())) {
+            try (var finder = new StoreFinder(cluster.configuration(), recovery)) {
               OldStore old = finder.sourceOf(reader, report);
               old.fence();
               old.verify();

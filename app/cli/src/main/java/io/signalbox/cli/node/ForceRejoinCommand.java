@@ -1,5 +1,7 @@
 package io.signalbox.cli.node;
 
+import io.signalbox.cli.transfer.Recovery;
+import java.time.Duration;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.store.ClusterOptions;
 import io.signalbox.store.StoreOperator;
@@ -30,6 +32,9 @@ public final class ForceRejoinCommand implements Runnable {
       It is safer to start the missing node, even with an empty disk. To go ahead, add \
       --accept-data-loss""";
 
+  /** No longer than an operator is told to wait before a second try. */
+  private static final Duration NOTE_PATIENCE = Duration.ofSeconds(10);
+
   @Mixin private ClusterOptions cluster;
 
   /**
@@ -54,6 +59,11 @@ public final class ForceRejoinCommand implements Runnable {
     status.view().ifPresent(ForceRejoinCommand::nameTheSilent);
     if (status.lostPartitions().orElse(null) instanceof String loss) {
       throw new CommandFailure(loss);
+    }
+    if (!Recovery.noteForcedBranch(cluster.configuration(), NOTE_PATIENCE)) {
+      System.out.println(
+          "The cluster does not serve yet. Once it does, take a backup, which tells later restores"
+              + " of this force.");
     }
   }
 

@@ -1,5 +1,11 @@
 package io.signalbox.cli.transfer;
 
+import io.signalbox.server.schema.events.ChangeStream;
+import io.signalbox.server.schema.cluster.Losses;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.runtime.FormatMismatch;
+import io.signalbox.server.recovery.TransferFailure;
+import io.signalbox.data.access.BlockingStore;
 import io.signalbox.cli.archive.Spans;
 import io.signalbox.cli.config.ClientSettings;
 import io.signalbox.cli.config.Configuration;
@@ -34,6 +40,17 @@ public final class Recovery {
           "The servers were stopped before the backup, and nothing has been served since, here or"
               + " elsewhere. Stops the old store, keeps the sessions, and raises no zxid and no counter.")
   private boolean isPlannedMove;
+
+  /**
+   * Lets a planned move go on though nothing shows that the old store has stopped. It is off
+   * because that store may be serving. Give it if the two cannot reach each other. Nothing was
+   * measured. See journal/bugs/recovery/bug-a-move-took-a-stalled-store-for-gone.md.
+   */
+  @Option(
+      names = "--old-store-is-stopped",
+      description =
+          "For a planned move: the old store is out of reach, and will never serve again.")
+  private boolean isOldStoreStopped;
 
   @Option(
       names = "--above",
@@ -72,6 +89,10 @@ public final class Recovery {
     return isPlannedMove;
   }
 
+  boolean isOldStoreStopped() {
+    return isOldStoreStopped;
+  }
+
   public boolean isGiven() {
     return isPlannedMove || aboveZxid != null || counterMargin != null || !downFor.isZero();
   }
@@ -107,6 +128,33 @@ public final class Recovery {
   void noteBranch(Timeline branch, long zxid, BackupFolder directory, Instant now) {
     if (branch.branch() > 0) {
       notes.beside(directory, true).leave(LastRestore.of(branch, zxid, now), branch);
+    }
+  }
+
+  /**
+   * The same for the branch that a force begins, if the store serves it within that time.
+   *
+   * @return whether it did
+   */
+  public static boolean noteForcedBranch(Configuration configuration, Duration patience) {
+    long endNanos = System.nanoTime() + patience.toNanos();
+    try (Target target = new Target(configuration)) {
+      BlockingStore store = target.blocking();
+      store.requireAnswer(patience);
+      while (!store.look(view -> Losses.unsettled(view.get(ChangeStream.markers())).isEmpty())) {
+        if (System.nanoTime() - endNanos > 0) {
+          return false;
+        }
+        store.sleep(Duration.ofMillis(200));
+      }
+      long zxid = store.look(ReadView::version);
+      store
+          .look(Timeline::in)
+          .filter(it -> it.branch() > 0)
+          .ifPresent(it -> NoteFiles.usual().leave(LastRestore.of(it, zxid, Instant.now()), it));
+      return true;
+    } catch (TransferFailure | FormatMismatch _) {
+      return false;
     }
   }
 

@@ -153,7 +153,7 @@ public final class RestoreCommand implements Callable<Integer> {
         head.hasWatchRows() ? Optional.of(() -> backup.get().watchRows()) : Optional.empty();
     var contents =
         new Restore.Contents(backup::get, head.note().flatMap(BackupNote::source), watchRows);
-    try (var finder = new StoreFinder(cluster.configuration())) {
+    try (var finder = new StoreFinder(cluster.configuration(), recovery)) {
       return restore(
           plan.isWhole() ? finder.sourceOf(backup, report) : Source.LOST, contents, plan, report);
     }

@@ -23,11 +23,14 @@ import io.signalbox.runtime.Address;
 import io.signalbox.server.recovery.TransferFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -50,11 +53,13 @@ public final class StoreFinder implements AutoCloseable {
   private static final int CONNECT_MILLIS = 1000;
 
   private final Configuration own;
+  private final boolean isKnownToBeStopped;
   private @Nullable Target found;
 
-  /** For a command that has this configuration. */
-  public StoreFinder(Configuration own) {
+  /** For a command that has this configuration and these options. */
+  public StoreFinder(Configuration own, Recovery options) {
     this.own = own;
+    this.isKnownToBeStopped = options.isOldStoreStopped();
   }
 
   static String locationOf(Configuration configuration) {
@@ -105,7 +110,12 @@ public final class StoreFinder implements AutoCloseable {
       found.blocking().requireAnswer(PATIENCE);
       return Optional.of(found.blocking());
     } catch (TransferFailure | FoundationDbException | CommandFailure | UncheckedIOException _) {
-      if (!configuration.usesFoundationDb()) {
+      if (configuration.usesFoundationDb()) {
+        List<Address> coordinators = coordinators(configuration);
+        if (coordinators.isEmpty() || coordinators.stream().anyMatch(this::accepts)) {
+          requireWord("its FoundationDB may only be silent");
+        }
+      } else {
         requireTakenDown(configuration.get(STORE_NODES), location);
       }
       return Optional.empty();
@@ -130,11 +140,38 @@ public final class StoreFinder implements AutoCloseable {
     }
   }
 
-  private static boolean accepts(Address node) {
+  /** None if its cluster file is not here, or cannot be understood. */
+  private static List<Address> coordinators(Configuration configuration) {
+    try {
+      return Files.readAllLines(configuration.get(FOUNDATIONDB_CLUSTER_FILE).orElseThrow()).stream()
+          .filter(line -> !line.startsWith("#") && line.contains("@"))
+          .flatMap(line -> Arrays.stream(line.substring(line.indexOf('@') + 1).split(",")))
+          .map(it -> Address.parse(it.strip().replace(":tls", "")))
+          .toList();
+    } catch (IOException | IllegalArgumentException _) {
+      return List.of();
+    }
+  }
+
+  private void requireWord(String doubt) {
+    if (!isKnownToBeStopped) {
+      throw new TransferFailure(
+          ("the old store does not answer, and %s, so both clusters could serve. Run this where it"
+                  + " answers. Or make sure that it has served nobody since the backup and never"
+                  + " will, and give --old-store-is-stopped")
+              .formatted(doubt));
+    }
+  }
+
+  /** Only a refusal shows that nothing runs there. */
+  private boolean accepts(Address node) {
     try (Socket socket = new Socket()) {
       socket.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_MILLIS);
       return true;
+    } catch (ConnectException _) {
+      return false;
     } catch (IOException _) {
+      requireWord(node + " may only be cut off");
       return false;
     }
   }

@@ -3,9 +3,13 @@ package io.signalbox.system.cli;
 import static io.signalbox.system.cli.BackupAndRestoreTest.checkRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.runtime.Address;
 import io.signalbox.system.Eventually;
 import io.signalbox.system.Launcher;
 import io.signalbox.system.LocalCluster;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.zookeeper.ZooKeeper;
@@ -111,6 +115,32 @@ class OldStoreTest {
       old.pause("store-1");
       checkRefused(move(next), "takes connections");
       old.resume("store-1");
+    }
+  }
+
+  @Test
+  void norIsOneThatIsCutOffWithoutTheOperatorsWord() throws Exception {
+    old.stop("server-1");
+    Launcher.run("backup", "--planned-move", "--dir", old.directory(), file).orThrow();
+    Address node = Address.parse(old.storeNodes());
+    old.kill("store-1");
+
+    // A port whose queue is full neither takes nor refuses a connection.
+    try (LocalCluster next = LocalCluster.up(directory.resolve("new"), 1, 1);
+        var port = new ServerSocket(node.port(), 1, InetAddress.getByName(node.host()));
+        var first = new Socket(node.host(), node.port());
+        var second = new Socket(node.host(), node.port())) {
+      checkRefused(move(next), "may only be cut off");
+
+      Launcher.run(
+              "restore",
+              "--planned-move",
+              "--old-store-is-stopped",
+              "--dir",
+              next.directory(),
+              file)
+          .orThrow();
+      assertThat(Clients.exists(next.connectString(), "/routes")).isTrue();
     }
   }
 
