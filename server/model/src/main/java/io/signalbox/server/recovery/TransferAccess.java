@@ -174,11 +174,20 @@ public final class TransferAccess {
     void refresh(Runnable then) {
       if (needsOneHistory) {
         ReadView view = at(ReadView.FRESH);
+        List<Row> markersThen = markers;
+        long versionThen = version;
         read(
             view,
             it -> it.get(ChangeStream.markers()),
             now -> {
-              moveTo(view.version(), now);
+              if (view.version() < version) {
+                // Another refresh may have overtaken this one.
+                requireKept(markersThen, versionThen, now);
+              } else {
+                requireKept(markers, version, now);
+                version = view.version();
+                markers = now;
+              }
               then.run();
             },
             () -> refresh(then));
@@ -192,16 +201,12 @@ public final class TransferAccess {
           });
     }
 
-    private void moveTo(long fresh, List<Row> itsMarkers) {
-      if (markers != null) {
-        Restarts.requireKept(markers, version, itsMarkers);
-        if (Losses.outlived(markers, version, itsMarkers)) {
+    private static void requireKept(@Nullable List<Row> earlier, long itsVersion, List<Row> later) {
+      if (earlier != null) {
+        Restarts.requireKept(earlier, itsVersion, later);
+        if (Losses.outlived(earlier, itsVersion, later)) {
           throw new TransferFailure("the store has lost writes meanwhile: run this again");
         }
-      }
-      if (fresh >= version) {
-        version = fresh;
-        markers = itsMarkers;
       }
     }
 
