@@ -1,13 +1,13 @@
 package io.signalbox.cli.node;
 
-import io.signalbox.cli.transfer.Recovery;
-import java.time.Duration;
 import io.signalbox.cli.common.CommandFailure;
 import io.signalbox.cli.store.ClusterOptions;
+import io.signalbox.cli.transfer.Recovery;
 import io.signalbox.store.StoreOperator;
 import io.signalbox.store.StoreStatus;
 import io.signalbox.store.layout.Member;
 import io.signalbox.store.protocol.GossipView;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

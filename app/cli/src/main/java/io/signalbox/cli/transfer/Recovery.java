@@ -1,20 +1,20 @@
 package io.signalbox.cli.transfer;
 
-import io.signalbox.server.schema.events.ChangeStream;
-import io.signalbox.server.schema.cluster.Losses;
-import io.signalbox.server.schema.ReadView;
-import io.signalbox.runtime.FormatMismatch;
-import io.signalbox.server.recovery.TransferFailure;
-import io.signalbox.data.access.BlockingStore;
 import io.signalbox.cli.archive.Spans;
 import io.signalbox.cli.config.ClientSettings;
 import io.signalbox.cli.config.Configuration;
+import io.signalbox.data.access.BlockingStore;
 import io.signalbox.data.cutover.LastRestore;
 import io.signalbox.data.cutover.Plan;
 import io.signalbox.data.cutover.RestoreOptions;
 import io.signalbox.data.snapshot.BackupNote;
 import io.signalbox.data.snapshot.BackupReader;
+import io.signalbox.runtime.FormatMismatch;
+import io.signalbox.server.recovery.TransferFailure;
+import io.signalbox.server.schema.ReadView;
+import io.signalbox.server.schema.cluster.Losses;
 import io.signalbox.server.schema.cluster.Timeline;
+import io.signalbox.server.schema.events.ChangeStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
