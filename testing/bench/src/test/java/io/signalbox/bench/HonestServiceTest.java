@@ -300,7 +300,7 @@ class HonestServiceTest {
   void rackLossSeesEveryEphemeralGo() {
     Rig.Result result =
         passes(
-            "rack-loss --sessions 10 --ephemerals 30 --watchers 7 --bystanders 4 --bystander-rate 100 --timeout-ms 4000");
+            "rack-loss --sessions 10 --ephemerals 30 --watchers 7 --listeners 3 --bystanders 4 --bystander-rate 100 --timeout-ms 4000");
 
     assertThat(result.figure("ephemeralsDeleted")).isEqualTo(300);
     assertThat(result.figure("bystanderWriteP99Ms")).isPositive();

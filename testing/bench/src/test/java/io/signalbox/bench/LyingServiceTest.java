@@ -54,6 +54,32 @@ class LyingServiceTest {
   }
 
   @Test
+  void aDeletionThatAListenerNeverHearsOf() {
+    caught(
+        "event",
+        "rack-loss --sessions 4 --watchers 4 --listeners 2 --bystanders 4 --bystander-rate 100 --timeout-ms 4000",
+        () ->
+            new Relay() {
+              private int eventsToLose;
+
+              @Override
+              void onReply(int opCode, ByteBuffer frame) {
+                eventsToLose += opCode == OpCode.ADD_WATCH ? 1 : 0;
+                client.send(frame);
+              }
+
+              @Override
+              void onEvent(ByteBuffer frame) {
+                if (eventsToLose > 0) {
+                  eventsToLose--;
+                } else {
+                  client.send(frame);
+                }
+              }
+            });
+  }
+
+  @Test
   void aRepeatedEvent() {
     caught(
         "resumable",

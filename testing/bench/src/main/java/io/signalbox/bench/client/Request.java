@@ -20,6 +20,8 @@ public record Request(
     Consumer<Event> watcher) {
   public static final int ANY_VERSION = -1;
 
+  private static final int RECURSIVE = 1;
+
   /** The kinds of node, with their numbers on the wire. */
   public enum Mode {
     PERSISTENT(0),
@@ -69,6 +71,13 @@ public record Request(
 
   public static Request getChildren(String path, Consumer<Event> watcher) {
     return new Request(OpCode.GET_CHILDREN2, path, null, 0, List.of(), watcher);
+  }
+
+  /**
+   * Sets a persistent recursive watch. A session can have one, over nodes that it does not read.
+   */
+  public static Request listen(String path, Consumer<Event> watcher) {
+    return new Request(OpCode.ADD_WATCH, path, null, RECURSIVE, List.of(), watcher);
   }
 
   public static Request sync(String path) {

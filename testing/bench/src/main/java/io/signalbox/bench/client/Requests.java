@@ -64,7 +64,7 @@ final class Requests {
         putBuffer(request.data());
         putInt(request.argument());
       }
-      case OpCode.DELETE, OpCode.CHECK -> putInt(request.argument());
+      case OpCode.DELETE, OpCode.CHECK, OpCode.ADD_WATCH -> putInt(request.argument());
       case OpCode.EXISTS, OpCode.GET_DATA, OpCode.GET_CHILDREN2 ->
           putBoolean(request.watcher() != null);
       case OpCode.SYNC -> {}

@@ -3,6 +3,7 @@ package io.signalbox.bench.client;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.EventType;
 import io.signalbox.protocol.OpCode;
+import io.signalbox.wireclient.Op;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.zookeeper.proto.SetWatches;
+import org.apache.zookeeper.proto.SetWatches2;
 
 /**
  * Holds one session's watches, and checks all that the session hears against the promises that one
@@ -34,6 +36,9 @@ final class Witness {
 
   private long highBits;
 
+  /** The request that set its recursive watch, or null. */
+  private Request listening;
+
   private long replyZxid;
   private long eventZxid;
   private long writeZxid;
@@ -54,8 +59,8 @@ final class Witness {
   }
 
   /** The list of its watches, in pieces, as the stock Java client cuts it. */
-  List<SetWatches> setWatches() {
-    List<SetWatches> pieces = new ArrayList<>();
+  List<Op> setWatches() {
+    List<Op> pieces = new ArrayList<>();
     Iterator<String> data = dataWatches.paths().iterator();
     Iterator<String> child = childWatches.paths().iterator();
     while (data.hasNext() || child.hasNext()) {
@@ -65,7 +70,12 @@ final class Witness {
         paths.add(data.hasNext() ? data.next() : child.next());
         chars += paths.getLast().length();
       }
-      pieces.add(piece);
+      pieces.add(new Op(OpCode.SET_WATCHES, piece));
+    }
+    if (listening != null) {
+      List<String> none = List.of();
+      var piece = new SetWatches2(replyZxid, none, none, none, none, List.of(listening.path()));
+      pieces.add(new Op(OpCode.SET_WATCHES2, piece));
     }
     return pieces;
   }
@@ -121,7 +131,9 @@ final class Witness {
     if (request.steps().isEmpty()) {
       inspect(request.path(), reply);
     }
-    if (reply.isOk() && request.watcher() != null) {
+    if (reply.isOk() && request.opCode() == OpCode.ADD_WATCH) {
+      listening = request;
+    } else if (reply.isOk() && request.watcher() != null) {
       boolean onData = request.opCode() == OpCode.GET_DATA;
       long nodeZxid = onData ? reply.mzxid() : reply.pzxid();
       (onData ? dataWatches : childWatches).add(request.path(), nodeZxid, request.watcher());
@@ -130,6 +142,14 @@ final class Witness {
   }
 
   void onEvent(Event event) {
+    if (listening != null && event.path().startsWith(listening.path())) {
+      // After a reconnect it may come again, unless a reply has confirmed it.
+      if (event.zxid() > 0 && event.zxid() <= replyZxid) {
+        wrong("ordered", "%s came after a reply at %d", event, replyZxid);
+      }
+      listening.watcher().accept(event);
+      return;
+    }
     EventType type = event.type();
     boolean deleted = type == EventType.DELETED;
     Consumer<Event> data =

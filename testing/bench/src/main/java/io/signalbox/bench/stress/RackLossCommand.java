@@ -51,6 +51,11 @@ public final class RackLossCommand extends Workload {
       description = "Sessions that each watch a directory and a share of the nodes.")
   private int watchers = 3000;
 
+  @Option(
+      names = "--listeners",
+      description = "Sessions that each watch all the nodes by one recursive watch.")
+  private int listeners;
+
   @Option(names = "--directory-size", description = "Ephemerals in each directory.")
   private int directorySize = 200;
 
@@ -59,9 +64,9 @@ public final class RackLossCommand extends Workload {
   @Override
   protected int plan() {
     require(
-        sessions > 0 && ephemerals > 0 && watchers > 0 && directorySize > 0,
+        sessions > 0 && ephemerals > 0 && watchers > 0 && directorySize > 0 && listeners >= 0,
         "All sizes must be positive");
-    return sessions + watchers + bystanders.sessions();
+    return sessions + watchers + listeners + bystanders.sessions();
   }
 
   @Override
@@ -77,10 +82,15 @@ public final class RackLossCommand extends Workload {
         run.create("services", Math.ceilDiv(total, directorySize), NodeSet.Contents.EMPTY);
     Team<Part> team =
         run.team(
-            "opening %,d sessions".formatted(sessions + watchers),
+            "opening %,d sessions".formatted(sessions + watchers + listeners),
             shard -> new Part(shard, directories));
     team.step("creating %,d ephemerals".formatted(total), Part::register);
     team.step("watching them", Part::watch);
+    if (listeners > 0) {
+      team.step(
+          "listening to them",
+          part -> part.shard.forEach(part.listening.iterator(), Listener::start));
+    }
     bystanders.start(run);
     run.warmUp(2);
 
@@ -108,6 +118,9 @@ public final class RackLossCommand extends Workload {
         .figure("lastGoneAfterTimeoutMs", deleted(run).maxMs())
         .figure("goneBeforeTimeout", run.whole().total(ExpiryReferee.EARLY));
     bystanders.finish(stage);
+    if (listeners > 0) {
+      team.step("waiting for the listeners", part -> part.auditListeners(total - missing));
+    }
     stage.figure("liveSessionsExpired", run.whole().total(Session.EXPIRED));
   }
 
@@ -122,6 +135,7 @@ public final class RackLossCommand extends Workload {
     private final List<Session> victims;
     private final int[] victimNumbers;
     private final List<Session> watching;
+    private final List<Listener> listening;
 
     Part(Shard shard, NodeSet directories) {
       this.shard = shard;
@@ -130,6 +144,14 @@ public final class RackLossCommand extends Workload {
       victims = shard.open(sessions);
       victimNumbers = shard.numbersOf(sessions).toArray();
       watching = shard.open(watchers);
+      listening =
+          shard.open(listeners).stream()
+              .map(session -> new Listener(shard, session, directories.base()))
+              .toList();
+    }
+
+    void auditListeners(long deleted) {
+      shard.forEach(listening.iterator(), (listener, done) -> listener.audit(deleted, done));
     }
 
     void register() {
