@@ -72,6 +72,20 @@ final class ChaosOptions {
               + " rack come together.")
   boolean withPileups;
 
+  @Option(names = "--limits", description = "Keeps changing limits on the clients' rates.")
+  boolean withLimits;
+
+  @Option(
+      names = "--slow-listener",
+      description =
+          "One client stays seconds behind its events. It adds 3 MB a second to the history.")
+  boolean withSlowListener;
+
+  @Option(
+      names = "--combined",
+      description = "Each store node is a server too, and there are no others. The layout stays.")
+  boolean isCombined;
+
   @Option(
       names = "--undisturbed",
       arity = "0..1",
@@ -151,6 +165,9 @@ final class ChaosOptions {
     if (stopFile != null && outsideServers == null) {
       throw new ChaosFailure("--stop-file needs --connect");
     }
+    if (isCombined && (onFoundationDb || withPileups || nextRelease != null)) {
+      throw new ChaosFailure("--combined takes no --foundationdb, --pile-ups or --upgrade-to");
+    }
     directory =
         directory == null ? Files.createTempDirectory("chaos") : Files.createDirectories(directory);
     seed = seed == null ? new SplittableRandom().nextInt(1_000_000) : seed;
@@ -159,6 +176,10 @@ final class ChaosOptions {
     }
     if (onFoundationDb) {
       faults.removeIf(Fault::needsBuiltInStore);
+    }
+    if (isCombined) {
+      servers = 0;
+      faults.removeIf(fault -> fault.hitsServers() || fault.concernsLayout());
     }
     faults.removeIf(fault -> !isSurvivable(fault));
   }

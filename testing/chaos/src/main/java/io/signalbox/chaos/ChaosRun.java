@@ -91,6 +91,9 @@ final class ChaosRun {
       // A server may be restarted in the middle of an outage.
       flags.add("--set=foundationdb.connect-timeout=2m");
     }
+    if (options.isCombined) {
+      flags.add("--combined");
+    }
     if (options.withTls) {
       flags.addAll(List.of("--tls", "--set=server.allow-plaintext=true"));
     }
@@ -119,6 +122,12 @@ final class ChaosRun {
         Recording recording = new Recording(history, load, random.split())) {
       if (options.withKeeperClients) {
         recording.includeKeeperClients();
+      }
+      if (options.withSlowListener) {
+        recording.includeSlowListener();
+      }
+      if (options.isCombined) {
+        recording.widenEveryReach();
       }
       startNanos = System.nanoTime();
       if (options.isUndisturbed) {
@@ -164,6 +173,16 @@ final class ChaosRun {
       }
       if (options.withPileups) {
         tasks.add(new Pileups(cluster, recording, random.split(), endNanos, this::progress));
+      }
+      if (options.withLimits) {
+        tasks.add(
+            new Limiter(
+                cluster,
+                recording,
+                options.movesPerSecond,
+                random.split(),
+                endNanos,
+                this::progress));
       }
       if (options.withBackups) {
         tasks.add(() -> takeBackups(cluster, recording, endNanos));

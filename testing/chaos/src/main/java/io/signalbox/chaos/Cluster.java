@@ -153,6 +153,14 @@ final class Cluster implements Processes, AutoCloseable {
     return result.output().strip().lines().reduce("", (_, later) -> later);
   }
 
+  /** Tells whether the command succeeded, which during a fault it need not. */
+  boolean limit(String... arguments) {
+    List<String> command = new ArrayList<>(List.of("limit"));
+    command.addAll(List.of(arguments));
+    command.add("--dir=" + directory);
+    return run(launcher, command).status() == 0;
+  }
+
   @Override
   public Path log(String node) {
     return directory.resolve(node + ".log");

@@ -33,6 +33,7 @@ final class Recording implements AutoCloseable {
   private final Workload workload;
   private final String root;
   private final List<Address> servers;
+  private volatile boolean isWide;
 
   Recording(Path path, Load load, RandomGenerator random) throws IOException {
     root = load.root();
@@ -48,6 +49,22 @@ final class Recording implements AutoCloseable {
   /** Call it before {@link #start}. */
   void includeKeeperClients() {
     workload.includeKeeperClients();
+  }
+
+  /** Call it before {@link #start}. Sockets hold megabytes, so it must be behind by more. */
+  void includeSlowListener() {
+    workload.includeSlowListener(8);
+  }
+
+  /** For combined nodes, where a fault of a store node is one of a server too. */
+  void widenEveryReach() {
+    isWide = true;
+  }
+
+  /** See {@link Entry.Limited}. It tells the path under which the clients work. */
+  String declareLimited() {
+    CompletableFuture.runAsync(recorder::limited, loop).join();
+    return root;
   }
 
   /** Tells whether the cluster let the clients start. */
@@ -71,7 +88,8 @@ final class Recording implements AutoCloseable {
 
   /** Returns once it is on record, so that the fault cannot come first. */
   void faultBegan(String what, long maxHoldNanos, Reach reach) {
-    CompletableFuture.runAsync(() -> recorder.faultBegan(what, maxHoldNanos, reach), loop).join();
+    Reach whole = isWide ? reach.withEveryNode() : reach;
+    CompletableFuture.runAsync(() -> recorder.faultBegan(what, maxHoldNanos, whole), loop).join();
   }
 
   /** The same for a fault of these nodes. */

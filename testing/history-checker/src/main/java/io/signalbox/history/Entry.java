@@ -24,6 +24,9 @@ public sealed interface Entry {
   /** Nothing befalls the cluster or the recorder but the faults that are on record. */
   record Undisturbed(long nanos) implements Entry {}
 
+  /** From now on an operator may have limited the clients' rates. */
+  record Limited(long nanos) implements Entry {}
+
   /**
    * Something is about to be done to a node.
    *

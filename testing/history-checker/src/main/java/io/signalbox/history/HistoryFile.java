@@ -75,6 +75,7 @@ public final class HistoryFile implements Consumer<Entry>, AutoCloseable {
         }
         case Entry.Calm _ -> out.writeByte('Q');
         case Entry.Undisturbed _ -> out.writeByte('U');
+        case Entry.Limited _ -> out.writeByte('M');
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -110,6 +111,7 @@ public final class HistoryFile implements Consumer<Entry>, AutoCloseable {
       case 'E' -> new Entry.FaultEnded(nanos, in.readUTF());
       case 'Q' -> new Entry.Calm(nanos);
       case 'U' -> new Entry.Undisturbed(nanos);
+      case 'M' -> new Entry.Limited(nanos);
       default -> throw new IOException("the history file is damaged");
     };
   }

@@ -44,6 +44,7 @@ public final class Narrator {
           case Entry.Closed closed ->
               say(closed.connection(), closed.wasDropped() ? "is dropped" : "is closed");
           case Entry.Undisturbed _ -> "UNDISTURBED: every fault is on record";
+          case Entry.Limited _ -> "LIMITED: rates may be limited from now on";
           case Entry.FaultBegan fault -> "FAULT " + fault.what();
           case Entry.FaultEnded fault -> "END OF " + fault.what();
           case Entry.Calm _ -> "CALM: no more faults";
@@ -67,7 +68,12 @@ public final class Narrator {
       case Entry.Received received -> conversations.containsKey(received.connection());
       case Entry.Lost lost -> conversations.containsKey(lost.connection());
       case Entry.Closed closed -> conversations.containsKey(closed.connection());
-      case Entry.FaultBegan _, Entry.FaultEnded _, Entry.Calm _, Entry.Undisturbed _ -> true;
+      case Entry.FaultBegan _,
+          Entry.FaultEnded _,
+          Entry.Calm _,
+          Entry.Undisturbed _,
+          Entry.Limited _ ->
+          true;
     };
   }
 

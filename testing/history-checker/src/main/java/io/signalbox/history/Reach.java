@@ -40,6 +40,11 @@ public record Reach(
     return !store && servers.isEmpty() && !clients;
   }
 
+  /** For a cluster whose servers share the store nodes' processes. */
+  public Reach withEveryNode() {
+    return onlySlows() ? this : EVERYTHING;
+  }
+
   public boolean touches(String server) {
     return servers.contains(server) || servers.contains(EVERY_SERVER);
   }

@@ -57,6 +57,11 @@ public final class Recorder {
     sink.accept(new Entry.Undisturbed(now()));
   }
 
+  /** See {@link Entry.Limited}. */
+  public void limited() {
+    sink.accept(new Entry.Limited(now()));
+  }
+
   public void calm() {
     sink.accept(new Entry.Calm(now()));
   }

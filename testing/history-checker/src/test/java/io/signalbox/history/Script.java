@@ -107,6 +107,10 @@ final class Script {
     entries.add(new Entry.Undisturbed(++nanos));
   }
 
+  void limited() {
+    entries.add(new Entry.Limited(++nanos));
+  }
+
   void calm() {
     entries.add(new Entry.Calm(++nanos));
   }
@@ -178,7 +182,11 @@ final class Script {
     }
 
     void isRefused(Step step, long zxid, ErrorCode error) {
-      receive(List.of(new ReplyHeader(send(step), zxid, error.code())));
+      refuse(send(step), zxid, error);
+    }
+
+    void refuse(int xid, long zxid, ErrorCode error) {
+      receive(List.of(new ReplyHeader(xid, zxid, error.code())));
     }
 
     void multiFails(long zxid, Step first, Step second, ErrorCode error) {

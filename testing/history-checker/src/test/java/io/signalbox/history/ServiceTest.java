@@ -109,6 +109,63 @@ class ServiceTest {
   }
 
   @Test
+  void everyRecoveryTakesAllTheTimeThatOneMay() {
+    assertCaught(
+        SERVICE,
+        (script, lie) -> {
+          script.undisturbed();
+          for (int fault = 1; fault <= 6; fault++) {
+            script.beginFault(0, Reach.STORE);
+            script.pass(Duration.ofSeconds(5));
+            script.endFault();
+            stall(script, Duration.ofMillis(lie ? 2900 : 1000), 1000L * fault);
+          }
+        });
+  }
+
+  @Test
+  void aDisturbedMachineExcusesOnlySoManyStalls() {
+    assertCaught(
+        SERVICE,
+        (script, lie) -> {
+          for (int stall = 1; stall <= (lie ? 9 : 7); stall++) {
+            stall(script, Duration.ofSeconds(2), 1000L * stall);
+          }
+        });
+  }
+
+  /** Only a write that waits shows that the time was lost. */
+  private static void stall(Script script, Duration length, long zxid) {
+    Peer client = script.open();
+    int xid = client.send(Step.create("/n" + zxid, "a", Step.PERSISTENT));
+    script.pass(length);
+    client.answer(xid, zxid, new CreateResponse("/n" + zxid));
+    script.work(3, zxid + 1);
+  }
+
+  @Test
+  void onlyALimitMayTimeARequestOut() {
+    assertCaught(SERVICE, (script, lie) -> timeOut(script, !lie, true));
+  }
+
+  @Test
+  void andOnlyForADeleteThatWaitsBehindIt() {
+    assertCaught(SERVICE, (script, lie) -> timeOut(script, true, !lie));
+  }
+
+  private static void timeOut(Script script, boolean isLimited, boolean isDeleteBehind) {
+    if (isLimited) {
+      script.limited();
+    }
+    Peer client = script.open();
+    int xid = client.send(set("/n", "a"));
+    if (isDeleteBehind) {
+      client.send(Step.delete("/n", Step.ANY_VERSION));
+    }
+    client.refuse(xid, 0, ErrorCode.OPERATION_TIMEOUT);
+  }
+
+  @Test
   void aRequestFailsWithASystemError() {
     assertCaught(
         SERVICE,

@@ -2,6 +2,8 @@ package io.signalbox.simulator;
 
 import io.signalbox.contract.Store;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
+import io.signalbox.server.slow.SlowLog;
 import java.util.List;
 import java.util.function.Function;
 
@@ -10,9 +12,19 @@ interface Backend {
   /** A way to the store for one loop of the named host. */
   Store connect(String host, Loop loop);
 
+  /** The same by a network of the caller's choice, if the store has any. */
+  default Store connect(String host, Network network, Loop loop) {
+    return connect(host, loop);
+  }
+
   /** Ways for the given loop of the host and for others, whose calls it may carry. */
-  default Function<Loop, Store> connectThrough(String host, Loop carrier) {
+  default Function<Loop, Store> connectThrough(String host, Network network, Loop carrier) {
     return loop -> connect(host, loop);
+  }
+
+  /** How a server's slow log asks what held the store up. */
+  default SlowLog.Examiner examiner(Network network, Loop loop) {
+    return SlowLog.Examiner.NONE;
   }
 
   /** Its nodes, which suffer what every machine does. The list changes as they come and go. */

@@ -4,6 +4,8 @@ import io.signalbox.contract.Store;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
+import io.signalbox.server.slow.SlowLog;
 import io.signalbox.store.StoreClient;
 import io.signalbox.store.StoreOperator;
 import io.signalbox.store.StoreSettings;
@@ -54,13 +56,23 @@ final class BuiltInBackend implements Backend {
 
   @Override
   public StoreClient connect(String host, Loop loop) {
-    return new StoreClient(
-        loop, world.network().host(host), CLUSTER, seeds(), world.shape().zoneOf(host));
+    return connect(host, world.network().host(host), loop);
   }
 
   @Override
-  public Function<Loop, Store> connectThrough(String host, Loop carrier) {
-    return connect(host, carrier)::sharedWith;
+  public StoreClient connect(String host, Network network, Loop loop) {
+    return new StoreClient(loop, network, CLUSTER, seeds(), world.shape().zoneOf(host));
+  }
+
+  @Override
+  public SlowLog.Examiner examiner(Network network, Loop loop) {
+    StoreOperator operator = new StoreOperator(loop, network, CLUSTER, seeds());
+    return done -> loop.execute(() -> operator.examine(done));
+  }
+
+  @Override
+  public Function<Loop, Store> connectThrough(String host, Network network, Loop carrier) {
+    return connect(host, network, carrier)::sharedWith;
   }
 
   @Override

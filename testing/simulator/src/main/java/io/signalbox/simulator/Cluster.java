@@ -10,6 +10,7 @@ import io.signalbox.runtime.DiskException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -23,11 +24,18 @@ final class Cluster {
   private final MeterRegistry meters = new SimpleMeterRegistry();
   private final List<ServerMachine> servers = new ArrayList<>();
 
+  /** Those that live in a store node's process. */
+  private final List<Machine> guests = new ArrayList<>();
+
   Cluster(World world) {
     this(world, Seams.SOUND);
   }
 
   Cluster(World world, Seams seams) {
+    this(world, seams, Set.of());
+  }
+
+  Cluster(World world, Seams seams, Set<Extra> extras) {
     this.world = world;
     // Counters add up over the servers that share the registry, but gauges would collide.
     meters.config().meterFilter(MeterFilter.deny(id -> id.getType() == Meter.Type.GAUGE));
@@ -35,7 +43,21 @@ final class Cluster {
     for (int number = 1; number <= world.shape().servers(); number++) {
       servers.add(new ServerMachine(world, number, backend, seams, meters));
     }
-    machines().forEach(Machine::start);
+    if (extras.contains(Extra.SLOW_LOG)) {
+      servers.forEach(server -> server.slowThreshold = world.dice().millis(1, 200));
+    }
+    if (extras.contains(Extra.COMBINED)) {
+      for (int i = 0; i < Math.min(servers.size(), backend.machines().size()); i++) {
+        backend.machines().get(i).guest = servers.get(i);
+        guests.add(servers.get(i));
+        world.counters().count("combined nodes");
+      }
+    }
+    withProcesses().forEach(Machine::start);
+  }
+
+  boolean hasCombinedNodes() {
+    return !guests.isEmpty();
   }
 
   Backend backend() {
@@ -58,7 +80,7 @@ final class Cluster {
 
   List<Fault> faults(Episodes episodes) {
     List<Fault> faults = new ArrayList<>(backend.faults(episodes));
-    ProcessFaults processes = new ProcessFaults(world, episodes, this::machines);
+    ProcessFaults processes = new ProcessFaults(world, episodes, this::withProcesses);
     faults.addAll(processes.all());
     if (world.shape().zones() > 0) {
       faults.add(new Fault("lost zone", processes::loseZone));
@@ -96,6 +118,10 @@ final class Cluster {
   /** Those that there are now. */
   private List<Machine> machines() {
     return Stream.<Machine>concat(backend.machines().stream(), servers.stream()).toList();
+  }
+
+  private List<Machine> withProcesses() {
+    return machines().stream().filter(machine -> !guests.contains(machine)).toList();
   }
 
   /** Whether no process is down, paused or about to be. */

@@ -21,10 +21,16 @@ final class Episodes {
   private final List<String> outages = new ArrayList<>();
   private int begun;
   private int open;
+  private boolean isWide;
 
   Episodes(World world, Recorder recorder) {
     this.world = world;
     this.recorder = recorder;
+  }
+
+  /** For combined nodes, where what befalls one part befalls the other, whichever it names. */
+  void widenEveryReach() {
+    isWide = true;
   }
 
   /** What a fault of these hosts, or of the links between them, touches. */
@@ -59,7 +65,7 @@ final class Episodes {
       Runnable undo) {
     String what = "#" + ++begun + " " + kind + " " + victim;
     world.counters().count("fault: " + kind);
-    recorder.faultBegan(what, maxHoldNanos, reach);
+    recorder.faultBegan(what, maxHoldNanos, isWide ? reach.withEveryNode() : reach);
     open++;
     world
         .simulation()

@@ -49,6 +49,12 @@ abstract class Machine {
     boot();
   }
 
+  /** Starts the node in the process of another, which has just started. */
+  final void startIn(Machine host) {
+    process = host.process;
+    boot();
+  }
+
   final Simulation.Process process() {
     return process;
   }

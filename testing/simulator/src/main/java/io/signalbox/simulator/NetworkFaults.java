@@ -28,7 +28,8 @@ record NetworkFaults(World world, Episodes episodes, Supplier<List<Machine>> nod
 
   /** Its clients still reach it, so it has every chance to give them a stale answer. */
   private void isolate() {
-    cut("isolation", List.of(world.dice().among(nodeHosts())), nodeHosts(), false);
+    Machine victim = world.dice().among(nodes.get());
+    cut("isolation", List.of(victim.name), nodeHosts(), false, victim.reachOfAStop());
   }
 
   /** Cuts a store node and a server off from all other nodes. */
@@ -66,7 +67,8 @@ record NetworkFaults(World world, Episodes episodes, Supplier<List<Machine>> nod
    */
   private void slowDown(String kind, StoreMachine node, List<?> victims, Runnable heal) {
     Simulation.Process process = node.process();
-    process.setClock(Duration.ZERO, 1.0 / world.dice().scaled(1, 10));
+    // A server's leases rest on its clock's rate.
+    process.setClock(Duration.ZERO, node.guest == null ? 1.0 / world.dice().scaled(1, 10) : 1);
     episodes.begin(
         kind,
         victims.toString(),
@@ -95,7 +97,26 @@ record NetworkFaults(World world, Episodes episodes, Supplier<List<Machine>> nod
   }
 
   private void cut(String kind, List<String> from, List<String> to, boolean oneWay) {
-    Reach reach = Episodes.reachOf(Stream.concat(from.stream(), to.stream()).toList());
+    List<String> ends =
+        from.stream()
+            .flatMap(
+                one ->
+                    to.stream()
+                        .filter(other -> talk(one, other))
+                        .flatMap(other -> Stream.of(one, other)))
+            .distinct()
+            .toList();
+    cut(kind, from, to, oneWay, Episodes.reachOf(ends));
+  }
+
+  /** A cut of a route that nothing takes excuses nothing. Clients reach only servers. */
+  private static boolean talk(String one, String other) {
+    return one.startsWith("server-")
+        || other.startsWith("server-")
+        || (!one.equals(Cluster.CLIENTS) && !other.equals(Cluster.CLIENTS));
+  }
+
+  private void cut(String kind, List<String> from, List<String> to, boolean oneWay, Reach reach) {
     for (String one : from) {
       for (String other : to) {
         if (oneWay) {

@@ -88,9 +88,11 @@ record ProcessFaults(World world, Episodes episodes, Supplier<List<? extends Mac
     episodes.begin(
         kind,
         victims.stream().map(machine -> machine.name).collect(Collectors.joining(" ")),
-        Episodes.reachOf(
-            Stream.concat(victims.stream().map(it -> it.name), Stream.of(Cluster.CLIENTS))
-                .toList()),
+        victims.size() == 1 && victims.getFirst() instanceof StoreMachine node
+            ? node.reachOfAStop()
+            : Episodes.reachOf(
+                Stream.concat(victims.stream().map(it -> it.name), Stream.of(Cluster.CLIENTS))
+                    .toList()),
         Episodes.HOLDS_MESSAGES,
         () -> {
           for (Machine machine : victims) {

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 final class Resizing {
   private static final int MAX_NODES = 7;
   private static final Duration POLL_PAUSE = Duration.ofMillis(200);
+  private static final int POLLS_BEFORE_GROWING = 300;
 
   private final World world;
   private final BuiltInBackend store;
@@ -139,6 +140,7 @@ final class Resizing {
               if (node.isPresent()
                   && allAreIn(status)
                   && !victim.claimed
+                  && victim.guest == null
                   && !isLeaving(victim)
                   && !store.isReplacingDisks()) {
                 removal.begin(victim, node.get(), status.view().orElseThrow().layout());
@@ -193,6 +195,14 @@ final class Resizing {
 
   /** Asks again and again, as the command does. */
   private void remove(StoreMachine victim, int node) {
+    remove(victim, node, 0);
+  }
+
+  private void remove(StoreMachine victim, int node, int polls) {
+    // Removals that meet can leave too few nodes for the voters, and the store then asks for one.
+    if (polls == POLLS_BEFORE_GROWING && staying() < world.shape().voters()) {
+      note("grow", store.addMachine());
+    }
     store
         .operator()
         .remove(
@@ -207,7 +217,7 @@ final class Resizing {
                             : "store: removed a running node");
                 switchOff(victim);
               } else {
-                store.operator().loop().schedule(POLL_PAUSE, () -> remove(victim, node));
+                store.operator().loop().schedule(POLL_PAUSE, () -> remove(victim, node, polls + 1));
               }
             });
   }

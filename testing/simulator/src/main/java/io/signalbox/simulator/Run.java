@@ -1,7 +1,10 @@
 package io.signalbox.simulator;
 
+import static java.util.stream.Collectors.joining;
+
 import io.signalbox.history.Recorder;
 import io.signalbox.history.check.Checker;
+import io.signalbox.history.check.Excused;
 import io.signalbox.history.check.Promise;
 import io.signalbox.history.check.Verdict;
 import io.signalbox.history.load.Load;
@@ -14,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -38,6 +42,7 @@ public final class Run {
   private final long seed;
   private final boolean withPileups;
   private final boolean withReaders;
+  private final Set<Extra> extras;
   private String options;
   private final World world;
   private final Cluster cluster;
@@ -47,6 +52,7 @@ public final class Run {
   private final Workload workload;
   private final List<Failure> failures = new ArrayList<>();
   private StreamReaders readers;
+  private Limiter limiter;
   private CutOver.Way way;
   private CutOver cutOver;
   private boolean losesTwoDisks;
@@ -57,6 +63,17 @@ public final class Run {
   private boolean finished;
 
   private Run(long seed, boolean withPileups, boolean withNetty, boolean withReaders, Seams seams) {
+    this(seed, withPileups, withNetty, withReaders, seams, Set.of());
+  }
+
+  private Run(
+      long seed,
+      boolean withPileups,
+      boolean withNetty,
+      boolean withReaders,
+      Seams seams,
+      Set<Extra> extras) {
+    this.extras = extras;
     options =
         (withPileups ? " --pile-ups" : "")
             + (withNetty ? " --netty-clients" : "")
@@ -65,11 +82,17 @@ public final class Run {
     this.withPileups = withPileups;
     this.seed = seed;
     world = World.of(seed, Duration.ofSeconds(withPileups ? 20 : 6));
-    cluster = new Cluster(world, seams);
+    cluster = new Cluster(world, seams, extras);
     loop = world.simulation().newProcess().newLoop();
     Recorder recorder = new Recorder(loop, trace);
     recorder.undisturbed();
     episodes = new Episodes(world, recorder);
+    if (cluster.hasCombinedNodes()) {
+      episodes.widenEveryReach();
+    }
+    if (extras.contains(Extra.LIMITS)) {
+      recorder.limited();
+    }
     Shape shape = world.shape();
     Load load =
         new Load(
@@ -89,6 +112,9 @@ public final class Run {
             world.dice().random());
     if (withNetty) {
       workload.includeNettyClients();
+    }
+    if (extras.contains(Extra.SLOW_LISTENER)) {
+      workload.includeSlowListener(1);
     }
   }
 
@@ -112,6 +138,13 @@ public final class Run {
 
   static Result of(long seed, Seams seams) {
     return new Run(seed, false, false, false, seams).run();
+  }
+
+  /** Another run than the plain one of that seed. */
+  static Result with(long seed, Set<Extra> extras) {
+    Run run = new Run(seed, false, false, false, Seams.SOUND, extras);
+    run.options = extras.stream().sorted().map(Extra::name).collect(joining(",", " --with ", ""));
+    return run.run();
   }
 
   /** The seed's run with its faults twice, and a change of stores between them. */
@@ -154,6 +187,9 @@ public final class Run {
       if (readers != null) {
         readers.stop();
       }
+      if (limiter != null) {
+        limiter.stop();
+      }
       if (cutOver != null) {
         cutOver.stop();
       }
@@ -186,6 +222,9 @@ public final class Run {
       readers =
           new StreamReaders(
               world, cluster.backend(), evidence -> fail(StreamReaders.SAME_COPIES, evidence));
+    }
+    if (extras.contains(Extra.LIMITS)) {
+      limiter = new Limiter(world, cluster.backend());
     }
     if (losesTwoDisks && cluster.backend() instanceof BuiltInBackend store) {
       runUntil(() -> false, world.shape().sessionTimeout());
@@ -225,6 +264,9 @@ public final class Run {
   }
 
   private void finish(ImpatientClient impatient) {
+    if (limiter != null) {
+      await(limiter::finish, "the limits could not be removed once the faults had ended");
+    }
     impatient.stop();
     workload.finish(() -> finished = true);
     await(() -> finished, "not every client was served once the faults had ended");
@@ -347,6 +389,9 @@ public final class Run {
     for (Promise promise : Promise.values()) {
       world.counters().add("promise: " + promise, verdict.cases(promise));
     }
+    Excused excused = verdict.excused();
+    world.counters().add("excused: ms during faults", excused.faultNanos() / 1_000_000);
+    world.counters().add("excused: ms of recovery", excused.recoveryNanos() / 1_000_000);
     verdict.situations().forEach((name, count) -> world.counters().add("clients: " + name, count));
   }
 

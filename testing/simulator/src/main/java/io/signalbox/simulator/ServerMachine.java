@@ -8,6 +8,7 @@ import io.signalbox.protocol.Call;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.Link;
 import io.signalbox.runtime.Loop;
+import io.signalbox.runtime.Network;
 import io.signalbox.server.Server;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -39,6 +40,12 @@ final class ServerMachine extends Machine {
   /** As it was last started. */
   Server server;
 
+  /** Zero if it keeps no slow log. */
+  Duration slowThreshold = Duration.ZERO;
+
+  /** In a combined node, that process's own network. */
+  Network toStore = network();
+
   private Backend backend;
   private final Seams seams;
   private final MeterRegistry meters;
@@ -68,7 +75,8 @@ final class ServerMachine extends Machine {
   void boot() {
     List<Server.LoopContext> serving = new ArrayList<>();
     Loop carrier = newLoop();
-    Function<Loop, Store> shared = backend.connectThrough(name, carrier);
+    Function<Loop, Store> shared = backend.connectThrough(name, toStore, carrier);
+    Function<Loop, Store> own = loop -> backend.connect(name, toStore, loop);
     // Loops share a tail on the built-in store, and each has its own on FoundationDB.
     Optional<Server.Uplink> uplink =
         Optional.of(new Server.Uplink(carrier, tap(shared, carrier, MAX_HOLD_MILLIS)))
@@ -87,12 +95,21 @@ final class ServerMachine extends Machine {
         Server.start(
             serving,
             owning,
-            newSeat(loop -> backend.connect(name, loop), Optional.empty(), MAX_CLEANER_HOLD_MILLIS),
-            newSeat(loop -> backend.connect(name, loop), Optional.empty(), MAX_CLEANER_HOLD_MILLIS),
+            newSeat(own, Optional.empty(), MAX_CLEANER_HOLD_MILLIS),
+            newSeat(own, Optional.empty(), MAX_CLEANER_HOLD_MILLIS),
             peering,
             world.shape().layer(),
             this::now,
             meters);
+    if (slowThreshold.isPositive()) {
+      server
+          .admin()
+          .keepSlowLog(
+              this::now,
+              backend.examiner(toStore, newLoop()),
+              it -> world.counters().count("slow log: " + it.cause()));
+      server.admin().setSlowThreshold(slowThreshold);
+    }
     network().listen(address(), Call.DEFAULT_MAX_FRAME_BYTES, server.clientAcceptors());
   }
 

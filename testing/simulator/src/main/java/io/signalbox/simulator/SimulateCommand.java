@@ -5,6 +5,7 @@ import ch.qos.logback.classic.Logger;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.LoggerFactory;
@@ -72,6 +73,14 @@ public final class SimulateCommand implements Callable<Integer> {
           "Also slow servers until they give up their contended nodes. It replaces the five options above.")
   private boolean withSlowOwners;
 
+  @Option(
+      names = "--with",
+      split = ",",
+      paramLabel = "EXTRA",
+      description =
+          "Add any of LIMITS, SLOW_LOG, SLOW_LISTENER and COMBINED. It replaces the six options above.")
+  private Set<Extra> extras;
+
   @Spec private CommandSpec spec;
 
   private final Coverage coverage = new Coverage();
@@ -116,7 +125,9 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private Result run(long seed) {
-    if (withSlowOwners) {
+    if (extras != null) {
+      return Run.with(seed, extras);
+    } else if (withSlowOwners) {
       return Run.withSlowOwners(seed);
     } else if (way != null) {
       return Run.withCutOver(seed, way);

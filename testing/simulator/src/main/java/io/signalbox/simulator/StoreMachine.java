@@ -6,6 +6,8 @@ import io.signalbox.fakes.SimulatedMarks;
 import io.signalbox.history.Reach;
 import io.signalbox.runtime.Address;
 import io.signalbox.runtime.HeapMemory;
+import io.signalbox.runtime.InProcessNetwork;
+import io.signalbox.runtime.Network;
 import io.signalbox.store.StoreNode;
 import io.signalbox.store.StoreSettings;
 import io.signalbox.store.protocol.Message;
@@ -30,6 +32,9 @@ final class StoreMachine extends Machine {
   private final Map<Short, String> messageNames = new HashMap<>();
 
   SimulatedDisk disk;
+
+  /** The server in its process, if it is a combined node. */
+  ServerMachine guest;
 
   /** What to do when its disk, which has been set to fail, stops it in the middle of a step. */
   Runnable onDiskFailure;
@@ -62,20 +67,30 @@ final class StoreMachine extends Machine {
 
   @Override
   void boot() {
+    Network network = guest == null ? network() : new InProcessNetwork(network());
     node =
         StoreNode.start(
             settings.get(),
             _ -> newLoop(),
-            InterceptedNetwork.tapping(network(), (_, frame) -> count(frame)),
+            InterceptedNetwork.tapping(network, (_, frame) -> count(frame)),
             disk,
             new HeapMemory(),
             marks,
             world.dice().random());
+    if (guest != null) {
+      guest.toStore = network;
+      guest.startIn(this);
+    }
   }
 
   /** No verdict or version may rest on even a monotonic clock. */
   @Override
   void jumpClock() {
+    if (guest != null) {
+      // A server's leases do rest on its monotonic clock.
+      guest.jumpClock();
+      return;
+    }
     process().setClock(world.dice().millis(100, 600_000), 1);
   }
 

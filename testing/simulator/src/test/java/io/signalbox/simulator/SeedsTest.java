@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.signalbox.history.check.Promise;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -20,6 +22,7 @@ class SeedsTest {
   private static final int KEEPER_SEEDS = 24;
   private static final int TWO_DISK_SEEDS = 4;
   private static final int SLOW_OWNER_SEEDS = 16;
+  private static final int EXTRA_SEEDS = 24;
 
   /**
    * Every seed that ever failed: journal/decisions/testing/simulator.md says why. Any change to the
@@ -189,6 +192,20 @@ class SeedsTest {
     assertThat(coverage.times("clients: steps that may have done nothing")).isPositive();
     assertThat(coverage.times("clients: Stats that had changed")).isPositive();
     assertThat(coverage.times("clients: refusals for too many nodes")).isPositive();
+  }
+
+  @Test
+  void everyPromiseIsKeptUnderLimitsToASlowListenerAndOnCombinedNodes() {
+    Set<Extra> all = EnumSet.allOf(Extra.class);
+    Set<Extra> apart = EnumSet.complementOf(EnumSet.of(Extra.COMBINED));
+
+    Coverage coverage =
+        passAll(
+            LongStream.rangeClosed(1, EXTRA_SEEDS),
+            seed -> Run.with(seed, seed % 2 == 0 ? all : apart));
+
+    assertThat(List.of("operator: set a limit", "slow log: STORE", "combined nodes"))
+        .allSatisfy(name -> assertThat(coverage.times(name)).as(name).isPositive());
   }
 
   @Test

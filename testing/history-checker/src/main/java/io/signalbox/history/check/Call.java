@@ -37,6 +37,11 @@ final class Call implements Connection.Arrival {
     return connection.session;
   }
 
+  /** If it was never answered, what else came shows that an answer would have been heard. */
+  long waitedUntilNanos() {
+    return reply == null ? connection.lastReceivedNanos : answeredNanos;
+  }
+
   @Override
   public String toString() {
     String outcome =

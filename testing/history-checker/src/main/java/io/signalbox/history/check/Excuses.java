@@ -43,6 +43,8 @@ final class Excuses {
   /** When the clock by which sessions age may have stood still. */
   private final Spans clockStops;
 
+  private final Excused excused;
+
   /** For each server, when it may have been unable to serve. */
   private final Map<String, Spans> stalls = new HashMap<>();
 
@@ -69,10 +71,17 @@ final class Excuses {
     }
     Spans storeDown = under(fault -> fault.reach().store());
     Spans allServersDown = Spans.ALWAYS;
+    Spans allServersStruck = Spans.ALWAYS;
+    Spans waits = Spans.NONE;
     for (Map.Entry<String, Longs> server : byServer.entrySet()) {
       Spans down = under(fault -> fault.reach().touches(server.getKey()));
       // A backup is on record as the reads of a server that takes no writes.
-      allServersDown = server.getValue().size() == 0 ? allServersDown : allServersDown.and(down);
+      if (server.getValue().size() > 0) {
+        Spans struck = during(fault -> fault.reach().touches(server.getKey()));
+        allServersDown = allServersDown.and(down);
+        allServersStruck = allServersStruck.and(struck);
+        waits = waits.or(waitsOfWrites(server.getKey()).without(struck));
+      }
       Spans gaps = Spans.gaps(server.getValue(), STALL_NANOS);
       Spans silences = transcript.isUndisturbed ? gaps.and(storeDown.or(down)) : gaps;
       stalls.put(
@@ -93,6 +102,33 @@ final class Excuses {
                 .or(Spans.gaps(acknowledgedNanos, SLOW_COMMIT_NANOS));
     // Some writes may get through an outage of a part of the store, but nothing ages then.
     clockStops = stops.or(Spans.of(outages.stream().map(Fault::span)));
+
+    long runNanos = acknowledgedNanos.size() == 0 ? 0 : acknowledgedNanos.max();
+    Spans run = Spans.of(Stream.of(new Span(0, runNanos)));
+    Spans struck =
+        during(fault -> fault.reach().store() || fault.reach().syncNanos() > 0)
+            .or(allServersStruck);
+    Spans recoveries = storeDown.or(allServersDown).without(struck).and(run);
+    Spans lost = stops.and(waits).without(struck);
+    excused =
+        new Excused(
+            clockStops.and(struck).and(run).nanos(),
+            lost.and(recoveries).nanos(),
+            recoveries.nanos(),
+            lost.without(recoveries).nanos(),
+            runNanos);
+  }
+
+  Excused total() {
+    return excused;
+  }
+
+  /** Without these, a gap may only mean that no client had anything to write. */
+  private Spans waitsOfWrites(String server) {
+    return Spans.of(
+        transcript.calls.stream()
+            .filter(it -> it.request.isWrite() && it.connection.opened.server().equals(server))
+            .map(it -> new Span(it.sentNanos, it.waitedUntilNanos())));
   }
 
   /** The time between two moments in which the expiry clock surely ran without starting anew. */

@@ -1,6 +1,7 @@
 package io.signalbox.history.check;
 
 import io.signalbox.history.ClientKind;
+import io.signalbox.history.Step;
 import io.signalbox.history.Watch;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.OpCode;
@@ -38,6 +39,11 @@ final class Service {
   }
 
   void check() {
+    Excused excused = excuses.total();
+    verdict.setExcused(excused);
+    if (excused.isOverBudget()) {
+      verdict.violated(Promise.SERVICE, excused.runNanos(), excused.toString());
+    }
     transcript.connections().forEach(this::checkNoneStarves);
     transcript.connections().forEach(this::checkNoneIsFailed);
     for (Session session : transcript.sessions()) {
@@ -57,8 +63,7 @@ final class Service {
         continue;
       }
       turnNanos = Math.max(turnNanos, call.sentNanos);
-      // What else came shows that an answer would have been heard.
-      long untilNanos = call.reply == null ? connection.lastReceivedNanos : call.answeredNanos;
+      long untilNanos = call.waitedUntilNanos();
       long waitedNanos = excuses.servingNanos(connection, turnNanos, untilNanos);
       if (waitedNanos > SLOW_NANOS) {
         verdict.count("requests that took over 1 s while others were served");
@@ -107,11 +112,21 @@ final class Service {
         <= STARVED_NANOS / 2;
   }
 
-  /** An answer of CONNECTIONLOSS is a way to hang up, so nothing is served after it. */
+  /**
+   * An answer of CONNECTIONLOSS is a way to hang up, so nothing is served after it. A limit may
+   * time out the calls that keep a later delete or close waiting.
+   */
   private void checkNoneIsFailed(Connection connection) {
     boolean isServedLater = false;
+    long releaseNanos = Session.NEVER;
     for (Call call : connection.calls.reversed()) {
-      if (call.reply == null || call.reply.is(ErrorCode.SESSION_EXPIRED)) {
+      boolean mayTimeOut = Math.max(releaseNanos, transcript.limitedNanos) < call.answeredNanos;
+      if (mayRelease(call)) {
+        releaseNanos = call.sentNanos;
+      }
+      if (call.reply == null
+          || call.reply.is(ErrorCode.SESSION_EXPIRED)
+          || (mayTimeOut && call.reply.is(ErrorCode.OPERATION_TIMEOUT))) {
         continue;
       }
       if (call.reply.isDecided()) {
@@ -120,6 +135,11 @@ final class Service {
         verdict.violated(Promise.SERVICE, call.answeredNanos, call + " should have been served");
       }
     }
+  }
+
+  private static boolean mayRelease(Call call) {
+    return call.request.op() == OpCode.CLOSE_SESSION
+        || call.request.steps().stream().anyMatch(Step::deletes);
   }
 
   /** What a server should have taken for a heartbeat counts as one, answered or not. */

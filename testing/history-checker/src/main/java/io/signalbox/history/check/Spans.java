@@ -61,6 +61,21 @@ final class Spans {
     return of(stream().flatMap(span -> other.within(span.fromNanos, span.toNanos).stream()));
   }
 
+  Spans without(Spans other) {
+    Spans rest = new Spans();
+    long fromNanos = 0;
+    for (Span span : other.spans) {
+      within(fromNanos, span.fromNanos).forEach(rest::append);
+      fromNanos = span.toNanos;
+    }
+    within(fromNanos, Session.NEVER).forEach(rest::append);
+    return rest;
+  }
+
+  long nanos() {
+    return stream().mapToLong(Span::nanos).sum();
+  }
+
   /** How much of the time between two moments lies in none of them. */
   long nanosOutside(long fromNanos, long toNanos) {
     return toNanos - fromNanos - within(fromNanos, toNanos).stream().mapToLong(Span::nanos).sum();

@@ -37,6 +37,7 @@ final class Transcript {
   String importFault;
 
   boolean isUndisturbed;
+  long limitedNanos = Session.NEVER;
   long calmNanos = Session.NEVER;
 
   private final Verdict verdict;
@@ -73,6 +74,7 @@ final class Transcript {
         verdict.count("node faults");
       }
       case Entry.FaultEnded ended -> openFaults.remove(ended.what()).endNanos = ended.nanos();
+      case Entry.Limited limited -> limitedNanos = Math.min(limitedNanos, limited.nanos());
       case Entry.Calm calm -> calmNanos = calm.nanos();
     }
   }

@@ -21,6 +21,7 @@ public final class Verdict {
 
   private List<Promise> brokenWhateverTheTree = List.of();
   private boolean abstains;
+  private Excused excused = Excused.NOTHING;
 
   Verdict() {}
 
@@ -67,6 +68,10 @@ public final class Verdict {
     return new TreeMap<>(situations);
   }
 
+  public Excused excused() {
+    return excused;
+  }
+
   /** A table of the promises, the situations, and the first violations of each promise. */
   public String render() {
     StringBuilder table = new StringBuilder();
@@ -82,6 +87,7 @@ public final class Verdict {
     }
     table.append('\n');
     situations.forEach((name, count) -> table.append(line("%,42d %s", count, name)));
+    table.append(line("%nIn all, %s.", excused));
     return table.append(evidence).toString().stripTrailing();
   }
 
@@ -92,6 +98,10 @@ public final class Verdict {
 
   void violated(Promise promise, long nanos, String evidence) {
     violations.add(new Violation(promise, nanos, evidence));
+  }
+
+  void setExcused(Excused total) {
+    excused = total;
   }
 
   void exercised(Promise promise) {

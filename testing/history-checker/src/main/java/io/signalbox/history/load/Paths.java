@@ -94,6 +94,11 @@ record Paths(String root, int clients, RandomGenerator random) {
     return root + "-vault";
   }
 
+  /** What the {@link SlowListener} watches. It too lies beside the root. */
+  String listened() {
+    return root + "-listened";
+  }
+
   String queue() {
     return root + "/queue";
   }

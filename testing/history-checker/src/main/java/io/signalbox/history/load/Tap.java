@@ -81,6 +81,14 @@ final class Tap implements Network {
     loop.schedule(duration, () -> absences--);
   }
 
+  /** Has the connection read so many more frames, and then none until this is called again. */
+  void allow(int frames) {
+    if (line != null) {
+      line.allowedFrames = Math.min(line.allowedFrames, 0) + frames;
+      line.setReading(line.allowedFrames > 0);
+    }
+  }
+
   /** Ends all harm, and lets the client back. */
   void relent() {
     relented = true;
@@ -118,6 +126,7 @@ final class Tap implements Network {
     private Link link;
     private int number;
     private int framesReceived;
+    private long allowedFrames = Long.MAX_VALUE;
     private Plan plan;
     private Harm harm;
     private boolean closedForClient;
@@ -142,6 +151,9 @@ final class Tap implements Network {
 
     @Override
     public void onFrame(ByteBuffer frame) {
+      if (--allowedFrames == 0) {
+        setReading(false);
+      }
       if (framesReceived == 0 && !closedForClient && planForNextLine != null) {
         plan = planForNextLine;
         planForNextLine = null;

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Clients that contend for a small tree while their connections are harmed, all recorded. Faults of
@@ -43,6 +44,8 @@ public final class Workload {
   private ClientKind inPlaceOfOfficial = ClientKind.JAVA;
   private boolean withBigValues;
   private boolean withKeeperClients;
+  private int listenedSetsPerTick;
+  private SlowListener slowListener;
   private long nextMoveNanos;
   private boolean finishing;
   private int unfinished;
@@ -80,6 +83,15 @@ public final class Workload {
     withBigValues = true;
   }
 
+  /**
+   * Adds a {@link SlowListener}. Call it before {@link #start}.
+   *
+   * @param setsPerTick each makes it 450 kB behind, which must be more than its link holds
+   */
+  public void includeSlowListener(int setsPerTick) {
+    listenedSetsPerTick = setsPerTick;
+  }
+
   /** Builds the tree, starts the clients, and then says so. */
   public void start(Runnable onStarted) {
     List<Step> creates =
@@ -89,6 +101,10 @@ public final class Workload {
                 .toList());
     if (withKeeperClients) {
       creates.addAll(paths.quotaFixtures());
+    }
+    if (listenedSetsPerTick > 0) {
+      SlowListener.fixtures(paths.listened())
+          .forEach(path -> creates.add(Step.create(path, "listened", Step.PERSISTENT)));
     }
     doChores(
         creates,
@@ -101,6 +117,9 @@ public final class Workload {
           disturbLater();
           if (withBigValues) {
             moveBigValue();
+          }
+          if (listenedSetsPerTick > 0) {
+            startSlowListener();
           }
           onStarted.run();
         });
@@ -141,15 +160,30 @@ public final class Workload {
     finishing = true;
     recorder.calm();
     unfinished = actors.size();
+    Runnable countDown =
+        () -> {
+          if (--unfinished == 0) {
+            doChores(List.of(Step.read(OpCode.GET_DATA, load.root(), false)), onFinished);
+          }
+        };
     for (Actor actor : actors) {
       actor.tap().relent();
-      actor.finish(
-          () -> {
-            if (--unfinished == 0) {
-              doChores(List.of(Step.read(OpCode.GET_DATA, load.root(), false)), onFinished);
-            }
-          });
+      actor.finish(countDown);
     }
+    if (slowListener != null) {
+      unfinished++;
+      slowListener.finish(countDown);
+    }
+  }
+
+  private void startSlowListener() {
+    List<Tap> taps =
+        Stream.of(load.clients(), load.clients() + 1)
+            .map(number -> new Tap(network, recorder, number, ClientKind.JAVA))
+            .toList();
+    slowListener =
+        new SlowListener(
+            loop, factory(ClientKind.JAVA), taps, paths.listened(), listenedSetsPerTick);
   }
 
   private Actor newActor(int number) {
