@@ -11,7 +11,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.ModelStore;
 import io.signalbox.server.config.ServerTuning;
 import java.time.Duration;
@@ -20,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Locks go in time on slow disks, whatever else is to be cleared up. And the rest goes too. */
 class CleanupDeadlineTest {
@@ -241,7 +239,6 @@ class CleanupDeadlineTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Even one lost race can be too many", withExceptions = KnownBug.class)
   void evenWithSyncsOfHalfASecond() {
     for (int seed = 0; seed < 20; seed++) {
       rig = new Rig(seed, servers);
@@ -268,7 +265,7 @@ class CleanupDeadlineTest {
 
     Duration lasted = rig.now().minus(owner.getFirst().lastSent);
     assertThat(lasted).isGreaterThanOrEqualTo(TIMEOUT);
-    KnownBug.showsIn(() -> assertThat(lasted).isLessThanOrEqualTo(PROMISED));
+    assertThat(lasted).isLessThanOrEqualTo(PROMISED);
   }
 
   @Test

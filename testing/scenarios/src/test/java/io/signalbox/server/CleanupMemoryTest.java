@@ -18,6 +18,7 @@ import io.signalbox.server.config.ServerSettings;
 import io.signalbox.server.config.ServerTuning;
 import io.signalbox.wireclient.Op;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
@@ -32,6 +33,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** What a server reads to clear up after the dead is bounded, however much they left. */
 class CleanupMemoryTest {
   private static final int BUDGET_BYTES = 3 << 20;
+
+  /** A commit that is held up is sent again, but not so often in the time of a test. */
+  private static final int MAX_COPIES = 10;
+
   private static final String LONG_PATH = "/" + "x".repeat(8000);
 
   @Test
@@ -176,6 +181,7 @@ class CleanupMemoryTest {
     AtomicBoolean stalled = new AtomicBoolean(true);
     List<ModelStore.Hold> commits =
         rack.stream()
+            .flatMap(client -> Collections.nCopies(MAX_COPIES, client).stream())
             .map(client -> rig.store.holdNext(Rig.writesFor(client).and(_ -> stalled.get())))
             .toList();
     long before = rig.store.scannedBytes();

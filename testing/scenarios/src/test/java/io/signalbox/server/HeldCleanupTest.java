@@ -6,12 +6,10 @@ import static io.signalbox.server.Client.times;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.ModelStore;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One commit in the middle of a cleanup is held up, while all three servers tick as usual. */
 class HeldCleanupTest {
@@ -21,7 +19,6 @@ class HeldCleanupTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Each further attempt waits 2 s", withExceptions = KnownBug.class)
   void evenIfThreeAttemptsAtItAreHeldUp() {
     assertThatTheyGoInTime(3);
   }
@@ -39,6 +36,6 @@ class HeldCleanupTest {
     rig.runFor(ofSeconds(15));
 
     assertThat(held.getFirst().hasCaught()).isTrue();
-    KnownBug.showsIn(() -> assertThat(rig.keys(key -> key.startsWith("n/e-")).size()).isZero());
+    assertThat(rig.keys(key -> key.startsWith("n/e-")).size()).isZero();
   }
 }

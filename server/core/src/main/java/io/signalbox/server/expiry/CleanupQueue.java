@@ -13,6 +13,7 @@ import io.signalbox.server.schema.keys.Watch;
 import io.signalbox.server.schema.sessions.ExpiryIndex;
 import io.signalbox.server.schema.sessions.ExpiryIndex.Heartbeat;
 import io.signalbox.server.txn.StoreContext;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A line ends a few sessions at a time, and more only to keep the even pace that meets its
  * deadline. So on a quick store other clients hardly feel a lost rack, and on a slow one all of it
- * goes in one round of commits.
+ * goes in one round of commits. A rack is read and decided while it is past its timeout but not yet
+ * due, so that only its commits are left to go at that pace.
  */
 final class CleanupQueue {
   private static final Logger LOG = LoggerFactory.getLogger(CleanupQueue.class);
@@ -57,6 +60,9 @@ final class CleanupQueue {
   private static final int LEAST_A_SECOND = 50;
 
   private static final int CROWD = 24;
+
+  /** So many are decided early even on a quick store, since a busy machine needs seconds for it. */
+  private static final int RACK = 200;
 
   /** A session that is due this soon is past its timeout, and so hardly ever comes back. */
   private static final long EARLY_NANOS = ExpiryIndex.SLACK.toNanos();
@@ -246,6 +252,14 @@ final class CleanupQueue {
 
     private int underWay;
 
+    /** How many of those were begun early, and have yet to be let go. */
+    private int ahead;
+
+    /** Lets go of each of those that is decided and due. They take turns with the overdue. */
+    private final Queue<Runnable> decided = new ArrayDeque<>();
+
+    private boolean isTurnOfDecided;
+
     /** That of the first to fall due since none was overdue, which stands for them all. */
     private long deadlineNanos;
 
@@ -269,23 +283,26 @@ final class CleanupQueue {
         nearlyDue.add(entry);
       }
       while (overdue.size() < maxLinedUp && nearlyDue.poll(0) instanceof Entry entry) {
-        if (overdue.isEmpty()) {
-          deadlineNanos = nowNanos + entry.leftNanos() + DEADLINE_NANOS;
-          pacedNanos = nowNanos;
-        }
+        noteDue(entry);
         overdue.add(entry.groups, entry);
       }
       long leftNanos = deadlineNanos - COMMITS_TO_END * commitTime.nanos() - nowNanos;
       long passedNanos = nowNanos - pacedNanos;
       double part = leftNanos <= 0 ? 1 : passedNanos / (double) (passedNanos + leftNanos);
-      behind += (overdue.size() - behind) * part;
+      behind += (overdue.size() + decided.size() - behind) * part;
       pacedNanos = nowNanos;
       int room = givesWay ? 1 : lane.room(commitTime);
       int round = round();
       int few = commitTime.roomFor(LEAST_A_SECOND, FEW, CROWD);
-      while (!overdue.isEmpty() && underWay < room && (underWay < few + round || behind >= 1)) {
+      while ((!decided.isEmpty() || mayBegin(room))
+          && (underWay - ahead < few + round || behind >= 1)) {
         behind = Math.max(0, behind - 1);
-        overdue.remove().start(this);
+        isTurnOfDecided = !decided.isEmpty() && !(isTurnOfDecided && mayBegin(room));
+        if (isTurnOfDecided) {
+          decided.remove().run();
+        } else {
+          overdue.remove().start(this, false);
+        }
       }
       // Reading a rack's nodes takes seconds, which a slow store's commits do not leave.
       // Nor do they leave time to lose two races to setACLs, which an early hold prevents.
@@ -294,12 +311,27 @@ final class CleanupQueue {
           commitTime.nanos() > SessionTermination.NO_TIME_TO_RETRY.toNanos()
               ? Math.max(round, CROWD)
               : round;
+      if (nearlyDue.size() + underWay >= RACK) {
+        // The rest of the room is for those that turn up late.
+        early = Math.max(early, room * 3 / 4);
+      }
       while (this == owners
           && underWay < Math.min(early, room)
           && nearlyDue.peek() instanceof Entry first
           && first.heartbeat.timeoutMillis() > 0) {
         nearlyDue.poll(Long.MAX_VALUE);
-        first.start(this);
+        first.start(this, true);
+      }
+    }
+
+    private boolean mayBegin(int room) {
+      return !overdue.isEmpty() && underWay < room;
+    }
+
+    private void noteDue(Entry entry) {
+      if (overdue.isEmpty() && decided.isEmpty()) {
+        pacedNanos = context.loop().nowNanos();
+        deadlineNanos = pacedNanos + entry.leftNanos() + DEADLINE_NANOS;
       }
     }
 
@@ -333,6 +365,8 @@ final class CleanupQueue {
     /** The line in which it is under way. */
     private @Nullable Line place;
 
+    private boolean isAhead;
+
     Entry(Slice slice, Heartbeat heartbeat) {
       this.slice = slice;
       this.heartbeat = heartbeat;
@@ -348,13 +382,15 @@ final class CleanupQueue {
       return slice.waiting.get(heartbeat.session()) == this;
     }
 
-    void start(Line in) {
+    void start(Line in, boolean isEarly) {
       if (!isWaiting()) {
         return;
       }
       slice.waiting.remove(heartbeat.session());
       slice.begun.add(heartbeat.session());
       place = in;
+      isAhead = isEarly;
+      in.ahead += isEarly ? 1 : 0;
       int rank = in.count(groups, 1);
       if (in == watches) {
         new WatchRemoval(context, heartbeat.session(), version, this::onWatchesRemoved).submit();
@@ -366,9 +402,29 @@ final class CleanupQueue {
               clock,
               in == owners ? EARLY_NANOS : 0,
               task -> awaitingTick.add(task),
+              this::sendInTurn,
               () -> in.underWay >= in.lane.room(commitTime));
       SessionTermination.expire(
           context, silence, version, in == empties, rank, this::leavePlace, this::onEnded);
+    }
+
+    private void sendInTurn(Runnable send) {
+      if (!isAhead) {
+        send.run();
+        return;
+      }
+      owners.noteDue(this);
+      owners.decided.add(
+          () -> {
+            letGo();
+            send.run();
+          });
+      owners.startDue(false);
+    }
+
+    private void letGo() {
+      owners.ahead -= isAhead ? 1 : 0;
+      isAhead = false;
     }
 
     private void onWatchesRemoved(long stepVersion, boolean finished) {
@@ -392,6 +448,7 @@ final class CleanupQueue {
 
     /** A large cleanup does so early, and is then bounded only by what it reads. */
     private void leavePlace() {
+      letGo();
       if (place != null) {
         place.count(groups, -1);
         place = null;

@@ -1,6 +1,7 @@
 package io.signalbox.server.expiry;
 
 import io.signalbox.contract.Outcome;
+import io.signalbox.contract.Store;
 import io.signalbox.runtime.Invariant;
 import io.signalbox.server.audit.AuditEvent;
 import io.signalbox.server.audit.Doubts;
@@ -20,10 +21,14 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the ephemerals of a session that has ended, several bounded steps at a time. It can get
  * no new ones, and each delete checks its node's owner, so the steps need not wait for each other.
+ *
+ * <p>It begins as soon as the commit that ends the session is sent, so that slow disks take all the
+ * steps in one round. Until that is known to have succeeded, each is a dependent commit.
  *
  * <p>It goes through the paths twice if some are long, and takes those last. They may be megabytes,
  * which no lock should wait for.
@@ -60,7 +65,8 @@ final class EphemeralDeleter {
   private final BooleanSupplier mayGiveWay;
   private final LongConsumer finished;
   private long version;
-  private String listedThrough = "";
+  private final String steppedThrough;
+  private String listedThrough;
   private long listed;
 
   /** Not many more than the last step had room for, since the rest are listed again. */
@@ -75,9 +81,16 @@ final class EphemeralDeleter {
   private int steps;
   private boolean hasConflicted;
 
+  /** The termination's own step, until it is known to have committed. */
+  private Store.@Nullable Pending ending;
+
+  private boolean isCancelled;
+
   /**
-   * @param version shows the session ended
-   * @param stepped how many nodes the termination's own step had room for
+   * @param ending the termination's own step. Say what comes of it, with {@link #confirm} or {@link
+   *     #cancel}
+   * @param version at which that step has read
+   * @param stepped the nodes that it takes, which are the first
    * @param hasConflicted whether the termination has, so that the steps ignore watches from the
    *     start
    * @param finished gets a version that shows none of its ephemerals
@@ -85,8 +98,9 @@ final class EphemeralDeleter {
   EphemeralDeleter(
       StoreContext context,
       long session,
+      Store.Pending ending,
       long version,
-      int stepped,
+      List<String> stepped,
       boolean hasConflicted,
       AclRaces aclRaces,
       BooleanSupplier mayGiveWay,
@@ -98,7 +112,22 @@ final class EphemeralDeleter {
     this.session = session;
     this.version = version;
     this.finished = finished;
-    noteListed(stepped);
+    this.ending = ending;
+    this.steppedThrough = stepped.isEmpty() ? "" : stepped.getLast();
+    this.listedThrough = steppedThrough;
+    noteListed(stepped.size());
+  }
+
+  /** The termination's own step has committed, as the version shows. */
+  void confirm(long committed) {
+    ending = null;
+    version = Math.max(version, committed);
+    advance();
+  }
+
+  /** It has failed, or may have. Steps under way commit only if it has not, and no more begin. */
+  void cancel() {
+    isCancelled = true;
   }
 
   /** As many of the first paths as one transaction should carry. */
@@ -162,7 +191,10 @@ final class EphemeralDeleter {
   }
 
   void advance() {
-    if (listedAll && steps == 0) {
+    if (isCancelled) {
+      return;
+    }
+    if (listedAll && steps == 0 && ending == null) {
       finished.accept(version);
     } else if (!listedAll && !listing && steps < maxSteps()) {
       listing = true;
@@ -197,7 +229,7 @@ final class EphemeralDeleter {
     if (paths.isEmpty()) {
       listedAll = takesLongPaths || !hasLongPaths;
       takesLongPaths = true;
-      listedThrough = "";
+      listedThrough = steppedThrough;
     } else {
       String last = (taken.size() == due.size() ? paths : taken).getLast();
       boolean skips = isLong(last) && !takesLongPaths;
@@ -244,6 +276,9 @@ final class EphemeralDeleter {
 
     @Override
     public void prefetch(Wants wants) {
+      if (isCancelled) {
+        return;
+      }
       if (holdsUpListing) {
         holdsUpListing = false;
         listing = false;
@@ -264,6 +299,10 @@ final class EphemeralDeleter {
 
     @Override
     public void apply(TreeTransaction txn) {
+      deleted = List.of();
+      if (isCancelled) {
+        return;
+      }
       long misses = txn.view().misses();
       if (txn.view().hasHadPartialPage() || txn.view().needsLoading()) {
         keepWhatFits(txn.wants());
@@ -280,6 +319,11 @@ final class EphemeralDeleter {
       txn.raceAcls(races);
       txn.nextSlot();
       deleted = List.of(delete(paths, session, txn));
+    }
+
+    @Override
+    public Store.@Nullable Pending follows() {
+      return ending;
     }
 
     @Override

@@ -121,8 +121,11 @@ public final class SessionTermination implements UnitOfWork {
   /** Hears once that there are many ephemerals. */
   private Runnable provedLarge = () -> {};
 
-  /** How many ephemerals the latest attempt deletes. */
-  private int takenItems;
+  /** The ephemerals that the latest attempt deletes. */
+  private List<String> takenPaths = List.of();
+
+  /** Deletes the rest, behind the attempt that is under way. */
+  private @Nullable EphemeralDeleter deleter;
 
   private int rank;
   private int attempts;
@@ -255,6 +258,7 @@ public final class SessionTermination implements UnitOfWork {
   public void apply(TreeTransaction txn) {
     Tables tables = txn.tables();
     auditEvents.clear();
+    takenPaths = List.of();
     long misses = txn.view().misses();
     Sessions.Entry entry = txn.view().get(tables.sessions().outline(session));
     SessionState state = entry.state();
@@ -267,6 +271,7 @@ public final class SessionTermination implements UnitOfWork {
       progress = Progress.LOOK_FURTHER;
       return;
     }
+    minVersion = txn.view().version();
     tables.sessions().dependOnEntry(session, txn.builder());
     if (state.live() || !entry.receipts().isEmpty()) {
       // An operator may have ended it, whose fence names no receipts.
@@ -345,12 +350,12 @@ public final class SessionTermination implements UnitOfWork {
     List<String> taken = EphemeralDeleter.fitting(paths, context);
     long misses = view.misses();
     taken = taken.subList(0, EphemeralDeleter.prefetch(taken, lookItems, txn.wants(), context));
-    takenItems = taken.size();
     boolean isAll = taken.size() == paths.size() && paths.size() < lookItems;
     // All further steps wait for this one, so it enters no race that there is no time to lose.
     if (view.misses() == misses
         && (isAll || mayGiveWay() || !EphemeralDeleter.anyHasNewAcl(taken, view))) {
       auditEvents.add(EphemeralDeleter.delete(taken, session, txn));
+      takenPaths = taken;
     }
     return isAll;
   }
@@ -367,11 +372,30 @@ public final class SessionTermination implements UnitOfWork {
   @Override
   public void sent(Store.Pending commit) {
     endingAttempts += endsSession() ? 1 : 0;
+    if (progress == Progress.UNFINISHED) {
+      giveWay();
+      deleter =
+          new EphemeralDeleter(
+              context,
+              session,
+              commit,
+              minVersion,
+              takenPaths,
+              hasConflicted,
+              aclRaces,
+              this::mayGiveWay,
+              this::goOn);
+      deleter.advance();
+    }
   }
 
   @Override
   public void failed(Outcome failure) {
     doubts.note(failure, auditEvents);
+    if (deleter != null) {
+      deleter.cancel();
+      deleter = null;
+    }
     if (failure == Outcome.Aborted.CONFLICT) {
       hasConflicted = true;
       endingAttempts -= endsSession() ? 1 : 0;
@@ -411,19 +435,7 @@ public final class SessionTermination implements UnitOfWork {
               endingAttempts > 0 || !cause.isExpiry()
                   ? OptionalLong.of(version)
                   : OptionalLong.empty());
-      case UNFINISHED -> {
-        giveWay();
-        new EphemeralDeleter(
-                context,
-                session,
-                version,
-                takenItems,
-                hasConflicted,
-                aclRaces,
-                this::mayGiveWay,
-                this::goOn)
-            .advance();
-      }
+      case UNFINISHED -> requireNonNull(deleter).confirm(version);
     }
   }
 
@@ -448,6 +460,7 @@ public final class SessionTermination implements UnitOfWork {
   }
 
   private void goOn(long version) {
+    deleter = null;
     minVersion = version;
     lookItems = 1;
     submit();

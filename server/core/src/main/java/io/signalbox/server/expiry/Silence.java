@@ -28,12 +28,14 @@ final class Silence implements SessionTermination.Cause {
   private final StoreClock clock;
   private final long earlyNanos;
   private final Consumer<Runnable> afterTick;
+  private final Consumer<Runnable> inTurn;
   private final BooleanSupplier holdsUpOthers;
   private @Nullable Heartbeat heartbeat;
 
   /**
    * @param earlyNanos how long before the session is due its end may be decided
    * @param afterTick runs a task once the clock has moved
+   * @param inTurn runs a task that is due, at the pace of its crowd
    * @param holdsUpOthers whether there is no room for more sessions to be ended
    */
   Silence(
@@ -41,7 +43,9 @@ final class Silence implements SessionTermination.Cause {
       StoreClock clock,
       long earlyNanos,
       Consumer<Runnable> afterTick,
+      Consumer<Runnable> inTurn,
       BooleanSupplier holdsUpOthers) {
+    this.inTurn = inTurn;
     this.holdsUpOthers = holdsUpOthers;
     this.session = session;
     this.clock = clock;
@@ -71,7 +75,7 @@ final class Silence implements SessionTermination.Cause {
   @Override
   public void whenDue(Runnable task) {
     if (nanosLeft() <= 0) {
-      task.run();
+      inTurn.accept(task);
     } else {
       afterTick.accept(() -> whenDue(task));
     }

@@ -25,6 +25,11 @@ public final class CommitTime {
   private long lastOutcomeNanos;
   private long lastSentNanos;
 
+  /** When the commit that succeeded last had been sent, if any has. */
+  private long succeededSentNanos;
+
+  private boolean hasSucceeded;
+
   public void noteSent(long nowNanos) {
     if (!isTrying(nowNanos)) {
       isWaiting = true;
@@ -44,6 +49,8 @@ public final class CommitTime {
     // A refusal waits for no disk.
     if (outcome instanceof Outcome.Committed) {
       nanos += (Math.min(nowNanos - sentNanos, LONGEST_NANOS) - nanos) / SMOOTHING;
+      succeededSentNanos = sentNanos;
+      hasSucceeded = true;
     }
     if (outcome instanceof Outcome.Committed
         || outcome == Outcome.Aborted.CONFLICT
@@ -52,6 +59,11 @@ public final class CommitTime {
       isWaiting = underWay > 0;
       waitingSinceNanos = nowNanos;
     }
+  }
+
+  /** Whether the commit that succeeded last was sent no earlier than that. */
+  public boolean hasSucceededSince(long sentNanos) {
+    return hasSucceeded && succeededSentNanos - sentNanos >= 0;
   }
 
   /** Whether the loop has kept trying for longer than a version lasts, and got no decision. */

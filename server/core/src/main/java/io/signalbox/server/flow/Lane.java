@@ -86,6 +86,11 @@ public enum Lane {
     return shareBytes(budgetBytes) * pieces / room(commitTime);
   }
 
+  /** Whether it is for the end of sessions. */
+  public boolean isForCleanups() {
+    return this == FEW_NODES || this == MANY_NODES || this == NO_NODES;
+  }
+
   boolean hasDeadline() {
     return perSecond > 0;
   }

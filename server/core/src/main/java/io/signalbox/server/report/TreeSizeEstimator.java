@@ -23,6 +23,9 @@ public final class TreeSizeEstimator {
   /** The walk rests this long for each node: 2,000 a second at most. */
   private static final Duration REST_EACH = Duration.ofNanos(500_000);
 
+  /** Over dear reads, four servers at that rate would keep a core of the store busy. */
+  private static final Duration DEAR_REST_EACH = Duration.ofMillis(10);
+
   /** How long an asker waits for a walk or the store. A small tree is walked by then. */
   private static final Duration MAX_WAIT = Duration.ofMillis(250);
 
@@ -116,7 +119,8 @@ public final class TreeSizeEstimator {
             result -> {
               batch.take(result);
               if (walk.hasBatch()) {
-                context.loop().schedule(REST_EACH.multipliedBy(queries.size()), () -> step(walk));
+                Duration each = context.store().hasDearReads() ? DEAR_REST_EACH : REST_EACH;
+                context.loop().schedule(each.multipliedBy(queries.size()), () -> step(walk));
               } else {
                 endWalk();
               }

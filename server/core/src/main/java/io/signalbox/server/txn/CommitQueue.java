@@ -160,7 +160,9 @@ final class CommitQueue implements GroupCommit.Listener {
     ReadTrip trip =
         mustBeFresh
             ? new ReadTrip(runner, ReadView.FRESH, reservations)
-            : runner.tripFor(next.minVersion(), next.isLight(), reservations);
+            : isCleanup()
+                ? runner.tripForCleanup(next.minVersion())
+                : runner.tripFor(next.minVersion(), next.isLight(), reservations);
     var group = new GroupCommit(runner, next.works, trip, retryPolicy, this);
     runner.begin(group, trip);
     return group;
@@ -222,18 +224,44 @@ final class CommitQueue implements GroupCommit.Listener {
     } else if (group.isDecided() && !group.hasTransaction()) {
       fail(group, Outcome.Aborted.TOO_LARGE);
     } else if (group.isDecided() && group.pending() == null && !givesWay(group)) {
-      if (key == null && group.works().size() == 1) {
-        group.works().getFirst().whenDue(() -> send(group, null));
+      if (isCleanup()) {
+        sendWhenDue(group, group.works().getFirst());
       } else {
         send(group, null);
       }
     }
   }
 
+  /** If so, it has one unit of work and no key. */
+  private boolean isCleanup() {
+    return need != null && need.lane.isForCleanups();
+  }
+
+  private void sendWhenDue(GroupCommit group, UnitOfWork work) {
+    work.whenDue(
+        () -> {
+          if (group == first) {
+            new HedgedCommit(runner, group).send();
+          }
+        });
+    if (retryPolicy != null && group.pending() == null) {
+      // A rival that has committed ahead of its holds would abort it, and there is time to see
+      // that.
+      retryPolicy.whenHeld(
+          () -> {
+            if (group == first && group.pending() == null) {
+              work.putOff();
+              ungroup();
+              beginFirst(false);
+            }
+          });
+    }
+  }
+
   /** A cleanup may meet a hold, or need one, before it has failed. */
   private boolean givesWay(GroupCommit group) {
     return (retryPolicy != null || group.txn().aclRaces() != null)
-        && !retryPolicy().clearToSend(group, () -> retry(true));
+        && !retryPolicy().clearToSend(group, () -> retry(true, !isCleanup()));
   }
 
   private void send(GroupCommit group, Store.@Nullable Pending earlier) {
@@ -294,9 +322,11 @@ final class CommitQueue implements GroupCommit.Listener {
       List<UnitOfWork> part = waiting.subList(waiting.size() - partWorks, waiting.size());
       own.waiting.addAll(part);
       part.clear();
-      own.retry(true);
+      own.retry(true, true);
     }
-    retry(failure != Outcome.Aborted.CONFLICT || !retryPolicy().isAboutToWin());
+    retry(
+        failure != Outcome.Aborted.CONFLICT || !retryPolicy().isAboutToWin(),
+        !isCleanup() || !retryPolicy().wasHeldOnlyAfter(group));
   }
 
   private RetryPolicy retryPolicy() {
@@ -304,8 +334,8 @@ final class CommitQueue implements GroupCommit.Listener {
     return retryPolicy;
   }
 
-  /** A fresh version is sure to show whatever aborted the last attempt. */
-  private void retry(boolean mayGiveUp) {
+  /** A fresh version is sure to show whatever aborted the last attempt, but may take a sync. */
+  private void retry(boolean mayGiveUp, boolean mustBeFresh) {
     ungroup();
     if (mayGiveUp) {
       List<UnitOfWork> givenUp = new ArrayList<>();
@@ -316,7 +346,7 @@ final class CommitQueue implements GroupCommit.Listener {
       retryPolicy().release();
       makeRoom();
     } else {
-      beginFirst(true);
+      beginFirst(mustBeFresh);
     }
   }
 

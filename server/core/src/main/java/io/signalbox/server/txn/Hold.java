@@ -30,6 +30,7 @@ public final class Hold {
   private long versionstamp;
 
   private boolean isOver;
+  private Runnable placed = () -> {};
 
   /** Places it, and removes the one that it replaces. */
   Hold(TransactionRunner runner, Side side, List<String> paths, long due, @Nullable Hold replaced) {
@@ -82,6 +83,7 @@ public final class Hold {
         result -> {
           if (result instanceof ReadResult.Found found
               && earliest.meaning().apply(found.pages().getFirst().rows()) >= due) {
+            runner.tail.learn(found.version());
             then.accept(true);
           } else {
             runner.loop.schedule(POLL.plusNanos(runner.commitTime().nanos() / 8), again);
@@ -94,7 +96,19 @@ public final class Hold {
         outcome instanceof Outcome.Committed committed ? committed.firstVersionstamp() : 0;
     if (isOver || versionstamp == 0) {
       release();
+    } else if (outcome instanceof Outcome.Committed committed) {
+      runner.tail.learn(committed.version());
+      placed.run();
     }
+  }
+
+  /** The task never runs if it has been placed already. */
+  void whenPlaced(Runnable task) {
+    placed = task;
+  }
+
+  boolean wasPlacedAfter(long version) {
+    return versionstamp > version;
   }
 
   Side side() {

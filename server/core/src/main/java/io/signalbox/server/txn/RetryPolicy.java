@@ -184,6 +184,18 @@ final class RetryPolicy {
     }
   }
 
+  /** Runs the task when holds that are now on their way have been placed. */
+  void whenHeld(Runnable task) {
+    if (hold != null) {
+      hold.whenPlaced(task);
+    }
+  }
+
+  /** If so, the loop knows a version that shows all the rivals which its holds did not stop. */
+  boolean wasHeldOnlyAfter(GroupCommit group) {
+    return hold != null && group.isDecided() && hold.wasPlacedAfter(group.version());
+  }
+
   void release() {
     if (hold != null) {
       hold.release();

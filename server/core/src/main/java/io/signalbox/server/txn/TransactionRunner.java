@@ -52,6 +52,9 @@ public final class TransactionRunner {
   private final Runnable startReady = this::startReady;
   private boolean isStarting;
 
+  /** Those that its {@link HedgedCommit}s have added. */
+  int copiesUnderWay;
+
   /** The one that small attempts may join while those are being started. */
   private @Nullable ReadTrip open;
 
@@ -213,17 +216,24 @@ public final class TransactionRunner {
   ReadTrip tripFor(
       long minVersion, boolean isLight, Map<String, SequenceReservation> reservations) {
     if (!isStarting || !isLight || !reservations.isEmpty()) {
-      return new ReadTrip(this, startVersion(minVersion), reservations);
+      return new ReadTrip(this, startVersion(minVersion, 0), reservations);
     }
     if (open == null || !open.hasRoomFor(minVersion)) {
       sendOpen();
-      open = new ReadTrip(this, startVersion(minVersion), Map.of());
+      open = new ReadTrip(this, startVersion(minVersion, 0), Map.of());
     }
     return open;
   }
 
-  private long startVersion(long minVersion) {
-    return scheduler.hasWaitingQueries() ? ReadView.FRESH : tail.startVersion(minVersion);
+  /** On slow disks a fresh version waits for a sync, and a large cleanup needs many in a row. */
+  ReadTrip tripForCleanup(long minVersion) {
+    return new ReadTrip(this, startVersion(minVersion, commitTime().nanos()), Map.of());
+  }
+
+  private long startVersion(long minVersion, long freshNanos) {
+    return scheduler.hasWaitingQueries()
+        ? ReadView.FRESH
+        : tail.startVersion(minVersion, freshNanos);
   }
 
   void begin(GroupCommit group, ReadTrip trip) {
