@@ -8,10 +8,12 @@ import static io.signalbox.server.Client.get;
 import static io.signalbox.server.Client.multi;
 import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.times;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.signalbox.contract.Query;
 import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.OpCode;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.proto.GetAllChildrenNumberRequest;
@@ -159,6 +162,39 @@ class DearReadsTest {
     assertNobodyElseHasExpired(rack.size());
   }
 
+  @Test
+  void aRacksSessionsShareTheirLooksAtParents() {
+    start(30_000, Duration.ZERO);
+    holder.makeDirectory("/r", 300);
+    List<Client> rack = IntStream.range(0, 1000).mapToObj(i -> rig.connect(i % SERVERS)).toList();
+    var random = new Random(0);
+    for (Client owner : rack) {
+      String path = "/r/%05d/" + owner.session + "-%d";
+      owner.must(multi(times(20, i -> create(path.formatted(random.nextInt(300), i), EPHEMERAL))));
+    }
+    rack.forEach(Client::ping);
+    rig.runFor(ofMillis(100));
+    rack.forEach(Client::cut);
+    AtomicInteger looks = countScansFrom("n/r/\\d+\0a");
+
+    rig.runFor(ofSeconds(10 + 5));
+
+    assertNobodyElseHasExpired(rack.size());
+    assertThat(looks.get()).isBetween(300, 8000);
+  }
+
+  @Test
+  void aScrapeOfTheMetricsStartsOnlyASlowWalk() {
+    start(30_000, Duration.ZERO);
+    holder.makeDirectory("/d", 10_000);
+    AtomicInteger looks = countScansFrom("n/d/\\d+\0a");
+
+    rig.ask(rig.server(0).admin()::treeSize);
+    rig.runFor(ofSeconds(10));
+
+    assertThat(looks.get()).isBetween(1, 2500);
+  }
+
   /** Each ephemeral costs a query, and none is read until its session is nearly due. */
   @Test
   @ExpectedToFail(withExceptions = KnownBug.class)
@@ -192,6 +228,19 @@ class DearReadsTest {
     rig.withServersOn(line, SERVERS);
     holder = rig.connect(0);
     holder.must(create("/lock", EPHEMERAL));
+  }
+
+  private AtomicInteger countScansFrom(String keys) {
+    AtomicInteger count = new AtomicInteger();
+    line.delay =
+        query -> {
+          if (query instanceof Query.Scan scan
+              && new String(scan.range().begin().bytes(), ISO_8859_1).matches(keys)) {
+            count.incrementAndGet();
+          }
+          return Duration.ZERO;
+        };
+    return count;
   }
 
   private static int readsOverADistantStore(boolean isKnown) {

@@ -96,7 +96,7 @@ final class CleanupQueue {
 
   private int sortsUnderWay;
 
-  /** It shows every scan, and every step in removing watches. */
+  /** It shows every scan. */
   private long version;
 
   /** When the other lines last began to give way to owners. */
@@ -124,7 +124,7 @@ final class CleanupQueue {
           && known.heartbeat.equals(heartbeat)) {
         kept.put(heartbeat.session(), known);
       } else if (!slice.begun.contains(heartbeat.session())) {
-        Entry entry = new Entry(slice, heartbeat);
+        Entry entry = new Entry(slice, heartbeat, scanVersion);
         kept.put(heartbeat.session(), entry);
         if (heartbeat.hasOnlyWatches()) {
           watches.add(entry);
@@ -360,6 +360,9 @@ final class CleanupQueue {
     private final Slice slice;
     private final Heartbeat heartbeat;
 
+    /** It shows the heartbeat, or the last step in removing watches. */
+    private final long seenVersion;
+
     private List<Integer> groups = List.of();
 
     /** The line in which it is under way. */
@@ -367,7 +370,8 @@ final class CleanupQueue {
 
     private boolean isAhead;
 
-    Entry(Slice slice, Heartbeat heartbeat) {
+    Entry(Slice slice, Heartbeat heartbeat, long seenVersion) {
+      this.seenVersion = seenVersion;
       this.slice = slice;
       this.heartbeat = heartbeat;
     }
@@ -393,7 +397,8 @@ final class CleanupQueue {
       in.ahead += isEarly ? 1 : 0;
       int rank = in.count(groups, 1);
       if (in == watches) {
-        new WatchRemoval(context, heartbeat.session(), version, this::onWatchesRemoved).submit();
+        new WatchRemoval(context, heartbeat.session(), seenVersion, this::onWatchesRemoved)
+            .submit();
         return;
       }
       Silence silence =
@@ -405,7 +410,7 @@ final class CleanupQueue {
               this::sendInTurn,
               () -> in.underWay >= in.lane.room(commitTime));
       SessionTermination.expire(
-          context, silence, version, in == empties, rank, this::leavePlace, this::onEnded);
+          context, silence, seenVersion, in == empties, rank, this::leavePlace, this::onEnded);
     }
 
     private void sendInTurn(Runnable send) {
@@ -428,9 +433,8 @@ final class CleanupQueue {
     }
 
     private void onWatchesRemoved(long stepVersion, boolean finished) {
-      version = Math.max(version, stepVersion);
       if (!finished) {
-        Entry rest = new Entry(slice, heartbeat);
+        Entry rest = new Entry(slice, heartbeat, stepVersion);
         slice.waiting.put(heartbeat.session(), rest);
         watches.add(rest);
       }

@@ -82,12 +82,12 @@ public record StoreContext(
    * store that is out.
    */
   public StoreContext forHandshakes() {
-    return urgent(it -> new HedgedStore(loop, it, MAX_COPIES));
+    return through(it -> urgent(new HedgedStore(loop, it, MAX_COPIES)));
   }
 
   /** The same for the cleanup after dead sessions, whose queries go ahead of clients'. */
   public StoreContext forCleanups() {
-    return store.hasDearReads() ? urgent(it -> it) : this;
+    return store.hasDearReads() ? through(it -> new SharedScans(loop, urgent(it))) : this;
   }
 
   /** A handle whose queries wait for no others, for a caller that makes only a few at a time. */
@@ -99,11 +99,13 @@ public record StoreContext(
     return store.hasDearReads() ? new PacedStore(loop, store, window, onVersion) : store;
   }
 
-  private StoreContext urgent(UnaryOperator<Store> wrapper) {
+  private Store urgent(Store plain) {
+    return paced(loop, plain, scheduler.queries(true), tail::prefetch);
+  }
+
+  private StoreContext through(UnaryOperator<Store> wrapper) {
     TransactionRunner usual = transactionRunner;
-    TimedStore own =
-        usual.store.through(
-            it -> paced(loop, wrapper.apply(it), scheduler.queries(true), tail::prefetch), meters);
+    TimedStore own = usual.store.through(wrapper, meters);
     return new StoreContext(
         loop,
         own,

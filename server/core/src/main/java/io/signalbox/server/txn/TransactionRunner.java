@@ -11,6 +11,7 @@ import io.signalbox.server.quota.Reserve;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.tree.SequenceReservation;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * waits for its turn in a {@link Lane}. No callback runs inside a call that submits work.
  */
 public final class TransactionRunner {
+  /** It is taken from the 5 s that a version lasts, and adds to the risk of a conflict. */
+  private static final Duration SHARED_FOR = Duration.ofMillis(500);
+
   final Loop loop;
   final TimedStore store;
   final Tables tables;
@@ -54,6 +58,11 @@ public final class TransactionRunner {
 
   /** Those that its {@link HedgedCommit}s have added. */
   int copiesUnderWay;
+
+  /** At which the last cleanup began to read, and since when they have. */
+  private long cleanupVersion = ReadView.FRESH;
+
+  private long cleanupVersionNanos;
 
   /** The one that small attempts may join while those are being started. */
   private @Nullable ReadTrip open;
@@ -216,24 +225,34 @@ public final class TransactionRunner {
   ReadTrip tripFor(
       long minVersion, boolean isLight, Map<String, SequenceReservation> reservations) {
     if (!isStarting || !isLight || !reservations.isEmpty()) {
-      return new ReadTrip(this, startVersion(minVersion, 0), reservations);
+      return new ReadTrip(this, startVersion(minVersion), reservations);
     }
     if (open == null || !open.hasRoomFor(minVersion)) {
       sendOpen();
-      open = new ReadTrip(this, startVersion(minVersion, 0), Map.of());
+      open = new ReadTrip(this, startVersion(minVersion), Map.of());
     }
     return open;
   }
 
-  /** On slow disks a fresh version waits for a sync, and a large cleanup needs many in a row. */
+  /**
+   * On slow disks a fresh version waits for a sync, and a large cleanup needs many in a row. Over
+   * dear reads, cleanups stay with one version for a while, for the sake of {@link SharedScans}.
+   */
   ReadTrip tripForCleanup(long minVersion) {
-    return new ReadTrip(this, startVersion(minVersion, commitTime().nanos()), Map.of());
+    long nowNanos = loop.nowNanos();
+    if (!store.hasDearReads()
+        || cleanupVersion < Math.max(1, minVersion)
+        || nowNanos - cleanupVersionNanos >= SHARED_FOR.toNanos()) {
+      long recentNanos =
+          Math.max(commitTime().nanos(), store.hasDearReads() ? SHARED_FOR.toNanos() : 0);
+      cleanupVersion = tail.startVersion(minVersion, recentNanos);
+      cleanupVersionNanos = nowNanos;
+    }
+    return new ReadTrip(this, cleanupVersion, Map.of());
   }
 
-  private long startVersion(long minVersion, long freshNanos) {
-    return scheduler.hasWaitingQueries()
-        ? ReadView.FRESH
-        : tail.startVersion(minVersion, freshNanos);
+  private long startVersion(long minVersion) {
+    return scheduler.hasWaitingQueries() ? ReadView.FRESH : tail.startVersion(minVersion, 0);
   }
 
   void begin(GroupCommit group, ReadTrip trip) {
