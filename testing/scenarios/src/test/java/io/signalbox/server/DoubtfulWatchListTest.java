@@ -134,6 +134,28 @@ class DoubtfulWatchListTest extends MovingWatcher {
     assertThat(watcher.transcript()).containsSubsequence("DATA_CHANGED /b", "reply " + write);
   }
 
+  @Test
+  void soDoesAPersistentWatchWhoseLoginIsBehindMoreThanATimeoutOfRequests() {
+    writer.must(Client.setAcl("/b", AclTest.ANN_ALL));
+    watcher.must(AclTest.AS_ANN, Client.addWatch("/b", false));
+    watcher.cut();
+    long first = writer.call(set("/b", "v")).zxid();
+    long second = writer.call(set("/b", "w")).zxid();
+    watcher.connect(2);
+    watcher.pinging = false;
+    Op list = watcher.setPersistentWatches(List.of("/b"), NONE);
+    watcher.frames.clear();
+    for (int seconds = 0; seconds < 15; seconds++) {
+      watcher.send(get("/a", false));
+      rig.runFor(ofSeconds(1));
+    }
+
+    watcher.must(AclTest.AS_ANN, list, exists("/", false));
+
+    assertThat(watcher.events()).hasSize(2);
+    assertThat(watcher.frames.stream().map(Client.Frame::zxid)).startsWith(first, second);
+  }
+
   /** Go repeats its logins ahead of all else, so this one is new, and counts only from now on. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -145,7 +167,7 @@ class DoubtfulWatchListTest extends MovingWatcher {
     watcher.pinging = false;
     Op list = watcher.setPersistentWatches(List.of("/b"), NONE);
     int read = watcher.send(get("/a", false));
-    for (int second = 0; isOverdue && second < 12; second++) {
+    for (int second = 0; isOverdue && second < 42; second++) {
       watcher.send(get("/a", false));
       rig.runFor(ofSeconds(1));
     }

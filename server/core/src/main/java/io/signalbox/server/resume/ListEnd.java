@@ -247,7 +247,10 @@ final class ListEnd {
         || !pieces.isEmpty()
         || (hasShownEnd && endWithoutAPiece())
         || (isOverdue && presumeHeld())
-        || (isHeldUp && last.dropsSpareEvents(client.traits()) && watches.presumeThoseOwed());
+        || (isHeldUp
+            && last.dropsSpareEvents(client.traits())
+            && !watches.awaitsLogin()
+            && watches.presumeThoseOwed());
   }
 
   private void note(Piece piece) {
@@ -394,8 +397,13 @@ final class ListEnd {
     }
     long askingNanos = client.processedNanos() - askedNanos.orElse(client.processedNanos());
     return pings > PINGS_WITHOUT_A_FURTHER_PIECE
-        || askingNanos > patienceNanos()
+        || (askingNanos > patienceNanos() && !awaitsLogin(askingNanos))
         || (next != null && isHeldUp && waitsInSilenceWithoutAList(next, nowNanos));
+  }
+
+  /** To presume would gain its client no event, and let replies pass those that a login brings. */
+  private boolean awaitsLogin(long askingNanos) {
+    return askingNanos <= MAX_TIMEOUTS_OF_LISTING * timeoutNanos && watches.awaitsLogin();
   }
 
   /** For how long a client may go on asking, while neither a piece nor its pings come. */

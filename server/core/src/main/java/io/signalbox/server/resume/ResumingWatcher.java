@@ -209,7 +209,6 @@ public final class ResumingWatcher extends Watcher {
 
   @Override
   public void noteLogin() {
-    super.noteLogin();
     apply(Signal.LOGIN);
   }
 

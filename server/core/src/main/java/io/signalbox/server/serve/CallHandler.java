@@ -13,8 +13,8 @@ public interface CallHandler {
   /** Whether its client may yet list a watch of an earlier connection, and events wait for that. */
   boolean awaitsList();
 
-  /** The same, even if events no longer wait. */
-  boolean mayYetList();
+  /** The connection has gained credentials. */
+  void noteCredentials();
 
   /** One that shows this connection attached, and every write that it has answered. */
   long version();

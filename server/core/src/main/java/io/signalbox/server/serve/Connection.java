@@ -195,19 +195,14 @@ public abstract class Connection extends CallTimer
       if (limiter() instanceof Limiter limiter) {
         limiter.noteFrame(bytes, offset, length);
       }
-      if (opCode == OpCode.AUTH && takesLoginsAhead() && !hasJustOneCall()) {
+      // Otherwise a call ahead of it is refused, or its reply passes an event that was withheld.
+      if (opCode == OpCode.AUTH && traits.mayLogInLate() && !hasJustOneCall()) {
         Call.decode(ByteBuffer.wrap(bytes, offset, length).slice())
             .map(Call::request)
             .filter(Request.Auth.class::isInstance)
             .ifPresent(auth -> foresee((Request.Auth) auth));
       }
     }
-  }
-
-  /** Otherwise a call ahead of one is refused, or an event withheld that its list brings late. */
-  private boolean takesLoginsAhead() {
-    return traits.mayLogInLate()
-        && (lacksLogin() || (handler == null ? !lease().isOfNewSession() : handler.mayYetList()));
   }
 
   @Override
@@ -407,6 +402,7 @@ public abstract class Connection extends CallTimer
     Credentials before = credentials;
     credentials = login().credentials();
     if (isServing() && !credentials.equals(before)) {
+      handler().noteCredentials();
       noteLogin();
     }
   }

@@ -162,8 +162,8 @@ public final class Session extends StepQueue implements CallHandler {
   }
 
   @Override
-  public boolean mayYetList() {
-    return watcher.mayYetList();
+  public void noteCredentials() {
+    watcher.noteCredentials();
   }
 
   @Override

@@ -85,8 +85,7 @@ public final class SessionWatches implements HeldWatches {
   /** Whether its client may yet list, behind a request, a watch from before a load. */
   private boolean awaitsUnknown;
 
-  /** Of each listed watch, the first missed change, if an ACL has kept that from the client. */
-  private Map<LocalSubscription, Change> withheldAtList = Collections.emptyMap();
+  private final WithheldChanges withheld = new WithheldChanges();
 
   /**
    * When each dropped watch that a late list may yet name had fired or been removed, by its
@@ -159,6 +158,9 @@ public final class SessionWatches implements HeldWatches {
     presumedCount += (state == State.PRESUMED ? 1 : 0) - (local.is(State.PRESUMED) ? 1 : 0);
     heldCount += (local.is(State.IDLE) ? 1 : 0) - (state == State.IDLE ? 1 : 0);
     local.become(state);
+    if (state == State.IDLE) {
+      withheld.forget(local);
+    }
   }
 
   /** Stops listening, for good. */
@@ -166,7 +168,7 @@ public final class SessionWatches implements HeldWatches {
     all().forEach(feedReader::stopListening);
     byWatch.clear();
     recent = null;
-    withheldAtList.clear();
+    withheld.clear();
     heldCount = 0;
     unlistedCount = 0;
     presumedCount = 0;
@@ -303,7 +305,6 @@ public final class SessionWatches implements HeldWatches {
         dropped.add(watch);
         byWatch.remove(watch);
         recent = null;
-        withheldAtList.remove(local);
         pathChars -= watch.path().length();
         feedReader.stopListening(local);
         if (local.mayBeListedLate && local.firedAt > 0) {
@@ -394,10 +395,9 @@ public final class SessionWatches implements HeldWatches {
     return true;
   }
 
-  /** The client has logged in, and may now hear of what its listed watches had missed. */
+  /** The client has logged in, and may now hear of what was withheld from its one-shot watches. */
   void retryWithheld() {
-    withheldAtList.values().forEach(this::add);
-    withheldAtList = Collections.emptyMap();
+    withheld.all().stream().filter(client::maySee).forEach(this::add);
   }
 
   /** Whether the client may yet list a watch whose events wait for that. */
@@ -474,20 +474,24 @@ public final class SessionWatches implements HeldWatches {
     }
   }
 
-  /**
-   * The same for just those that have a change waiting, unless a login that is still to come might
-   * reveal one. Tells if there were any.
-   */
+  /** The same for just those that have a change waiting. Tells if there were any. */
   public boolean presumeThoseOwed() {
-    List<LocalSubscription> owed = new ArrayList<>();
+    int before = unlistedCount;
     for (Change change : hasUndelivered() ? changes() : List.<Change>of()) {
-      var unlisted = concernedBy(change).stream().filter(it -> it.is(State.UNLISTED)).toList();
-      if (owed.addAll(unlisted) && !client.maySee(change)) {
-        return false;
-      }
+      concernedBy(change).stream()
+          .filter(local -> local.is(State.UNLISTED))
+          .forEach(local -> setState(local, State.PRESUMED));
     }
-    owed.forEach(local -> setState(local, State.PRESUMED));
-    return !owed.isEmpty();
+    return unlistedCount < before;
+  }
+
+  /** Whether a watch that has not been listed has a change waiting that needs a further login. */
+  public boolean awaitsLogin() {
+    return hasUndelivered()
+        && changes().stream()
+            .filter(change -> !client.maySee(change))
+            .flatMap(change -> concernedBy(change).stream())
+            .anyMatch(local -> local.is(State.UNLISTED));
   }
 
   /** Stops waiting for the watches that the tally shows to be spent. Tells if there were any. */
@@ -522,7 +526,7 @@ public final class SessionWatches implements HeldWatches {
 
   /** Whether a further piece, or a login, might yet get an event from before the cursor. */
   public boolean mayOweUnnamed() {
-    return mayOweUnnamed || !withheldAtList.isEmpty();
+    return mayOweUnnamed || !withheld.isEmpty();
   }
 
   /** The zxid that the client has once it has had all replies. */
@@ -639,7 +643,7 @@ public final class SessionWatches implements HeldWatches {
     boolean mayYetFire = false;
     List<LocalSubscription> concerned = concernedBy(change);
     for (LocalSubscription local : concerned) {
-      fires |= local.isHeld() && isNewsTo(local, change);
+      fires |= (local.isHeld() && isNewsTo(local, change)) || withheld.isOwed(local, change);
       mayYetFire |= local.is(State.UNLISTED);
     }
     if (mayYetFire && !fires) {
@@ -732,8 +736,19 @@ public final class SessionWatches implements HeldWatches {
         && (change.zxid() > replayAfterZxid || !local.watch.isPersistent() || !local.isRestored());
   }
 
+  /** Any client may repeat a login after its list, and some do so behind their requests. */
+  private boolean mayBeOwedAtLogin(LocalSubscription local, Change change) {
+    return local.awaitsList()
+        || change.zxid() <= local.listedAt
+        || (client.traits().mayLogInLate() && withheld.hasRoomFor(local, change));
+  }
+
   private void spend(LocalSubscription local, Change change, boolean isSent) {
     if (change.zxid() <= local.armedAt) {
+      // The watch has been set again since. That one stays, as it does in Node.js.
+      if (isSent) {
+        withheld.forget(local);
+      }
       return;
     }
     boolean mayBeHeld = !local.is(State.IDLE);
@@ -745,13 +760,10 @@ public final class SessionWatches implements HeldWatches {
         lastPersistentZxid = Math.max(lastPersistentZxid, change.zxid());
         watcher.garbage.notePersistent(change, isSent);
       }
-    } else if (!isSent && local.awaitsList()) {
-      // Node.js may not have logged in again yet. Its list will fetch the change once more.
-      local.withheld = true;
-    } else if (!isSent && mayBeHeld && change.zxid() <= local.listedAt) {
-      // A login may follow the list. Meanwhile it stays armed, for a deletion that its node shows.
-      withheldAtList = withheldAtList.isEmpty() ? new LinkedHashMap<>() : withheldAtList;
-      withheldAtList.putIfAbsent(local, change);
+    } else if (!isSent && mayBeHeld && mayBeOwedAtLogin(local, change)) {
+      // Meanwhile it stays set. A list looks at its node, which may show a deletion.
+      local.withheld |= local.awaitsList();
+      withheld.keep(local, change);
     } else {
       if (mayBeHeld && isSent) {
         local.noteSent(change);

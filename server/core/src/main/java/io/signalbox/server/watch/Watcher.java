@@ -316,11 +316,6 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
     return identity.lastZxidSeen() > 0 && (isRestoring() || watches.hasUnlisted());
   }
 
-  /** The same, even if its watches are presumed held, so that events no longer wait. */
-  public boolean mayYetList() {
-    return awaitsList() || watches.hasDoubtful();
-  }
-
   /** Whether a reply would keep its next connection from repeating a persistent watch's events. */
   public boolean hasEventsAfterLastReply() {
     return garbage.retention.lastEventZxid() > watches.knownZxid();
@@ -459,11 +454,14 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
     return watches.answer(request, zxid, reply);
   }
 
-  /** A login has been answered. */
-  public void noteLogin() {
+  /** A login has taken effect, perhaps ahead of its turn. */
+  public void noteCredentials() {
     watches.retryWithheld();
     client.noteBusy();
   }
+
+  /** A login has been answered. */
+  public abstract void noteLogin();
 
   /** See {@link SessionWatches#knownZxid}. */
   public long knownZxid() {
