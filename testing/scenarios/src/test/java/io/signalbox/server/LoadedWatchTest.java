@@ -136,6 +136,23 @@ class LoadedWatchTest {
     aRequestAheadOfTheListFollowsItsEvent(30_000, false);
   }
 
+  /** The failed read drops the subscription, which alone knew that the watch had fired. */
+  @Test
+  void aListThatLateRepeatsNoEvent() {
+    owner.must(create("/x", PERSISTENT), Client.get("/x", true));
+    new Copy(old).finish().load(rig).join();
+    Client client = resumed();
+    client.likeGo = true;
+    client.connect(1);
+    Op list = client.setWatches(List.of("/x"), List.of(), List.of());
+
+    client.must(Client.get("/x", true), Client.delete("/x"));
+    client.call(Client.get("/x", true));
+    client.must(list, exists("/", false));
+
+    assertThat(client.events()).containsExactly("DELETED /x");
+  }
+
   @Test
   void withoutAListItIsAnsweredAtTheSecondPingAndWaitsOnlyOnce() {
     owner.must(exists("/", false));

@@ -15,7 +15,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
 import io.signalbox.protocol.OpCode;
 import io.signalbox.server.config.ClientLimits;
@@ -31,7 +30,6 @@ import org.apache.zookeeper.proto.DeleteRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rule of server/flow-control.md: at its limits a loop gets slow, and starves nobody. */
 class TakingTurnsTest {
@@ -221,9 +219,6 @@ class TakingTurnsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "After a reconnect, calls wait until the replay has caught up",
-      withExceptions = KnownBug.class)
   void soIsOneThatHasReconnected() {
     writer.must(create("/feed", PERSISTENT), create(LONG, PERSISTENT));
     Client listener = listeners(1).getFirst();
@@ -239,8 +234,7 @@ class TakingTurnsTest {
     stream(ofSeconds(10));
 
     assertThat(listener.isConnected()).isTrue();
-    ErrorCode error = writer.call(exists("/lock", false)).error();
-    KnownBug.showsIn(() -> assertThat(error).isEqualTo(ErrorCode.NO_NODE));
+    assertThat(writer.call(exists("/lock", false)).error()).isEqualTo(ErrorCode.NO_NODE);
   }
 
   /** A round of whole batches would take longer than a client waits. None of them pings. */

@@ -104,7 +104,7 @@ final class Replay {
   /** Whether there is more to do, and what was read does not wait for the client's list. */
   boolean isDue() {
     return watches.isPaused()
-        || (readThrough() instanceof LogPosition read && !watches.hasUndeliveredThrough(read));
+        || (readThrough() instanceof LogPosition read && !watches.hasDueThrough(read));
   }
 
   boolean isPaced() {

@@ -184,6 +184,8 @@ final class Resume {
     }
     if (owesReply && client.isAtLastCall() && replay().isPaced() && isListWhole()) {
       answer(replay().zxidToGoOnFrom());
+    } else if (owesReply && client.hasWriteBehindNextCall() && replay().isPaced()) {
+      answerPiece();
     }
     if (state == State.REPLAYING) {
       effects.add(BEGIN_STEP);

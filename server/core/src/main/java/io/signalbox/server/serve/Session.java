@@ -251,7 +251,7 @@ public final class Session extends StepQueue implements CallHandler {
     List<Call> calls = connection.admit(rows == null ? nextBatch(call) : rows.calls());
     if (!calls.isEmpty()) {
       serve(calls, rows == null ? null : rows.trip());
-    } else if (connection.refusal() instanceof Check.Refusal refusal) {
+    } else if (connection.refusal() instanceof Check.Refusal refusal && !watcher.isReplaying()) {
       refuse(call, refusal.error());
       if (refusal.isFatal()) {
         connection.end(Ending.FATAL_REPLY);
@@ -283,14 +283,18 @@ public final class Session extends StepQueue implements CallHandler {
     }
   }
 
-  /** Only a {@link ReadingStep} takes back the subscription of a read that has set no watch. */
+  /**
+   * Only a {@link ReadingStep} takes back the subscription of a read that has set no watch. And a
+   * replay would not read the changes of a watch that is set beside it.
+   */
   private int countTogether(List<Call> calls) {
     int throughLastWrite = 0;
-    for (int i = 0; i < calls.size() && connection.traits().mayListLate() && isWrite(calls); i++) {
+    boolean splits = isWrite(calls) && (connection.traits().mayListLate() || watcher.isReplaying());
+    for (int i = 0; i < calls.size() && splits; i++) {
       Request request = calls.get(i).request();
       if (request instanceof Request.Write) {
         throughLastWrite = i + 1;
-      } else if (Watch.askedFor(request).isPresent()) {
+      } else if (Watch.askedFor(request).isPresent() || request instanceof Request.MultiRead) {
         return throughLastWrite;
       }
     }

@@ -10,6 +10,7 @@ import io.signalbox.server.watch.WatchClient;
 import io.signalbox.server.watch.Watcher;
 import io.signalbox.server.write.WriteBatch;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
@@ -156,6 +157,16 @@ record WatchingClient(Session session, Connection connection, Lease lease) imple
   @Override
   public boolean isAtLastCall() {
     return connection.hasJustOneCall() && !connection.takesCalls();
+  }
+
+  @Override
+  public boolean hasWriteBehindNextCall() {
+    if (connection.callCount() < 2) {
+      return false;
+    }
+    Iterator<Call> calls = connection.calls();
+    calls.next();
+    return calls.next().request() instanceof Request.Write;
   }
 
   @Override

@@ -44,6 +44,9 @@ public interface ClientView {
   /** Whether just one is, and the client is being sent on to another server. */
   boolean isAtLastCall();
 
+  /** Whether the second oldest unanswered call is a write. */
+  boolean hasWriteBehindNextCall();
+
   /** The oldest unanswered call, if it has been decoded. */
   @Nullable Call nextCall();
 

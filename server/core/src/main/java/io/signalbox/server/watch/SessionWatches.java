@@ -45,6 +45,9 @@ public final class SessionWatches implements HeldWatches {
   /** So many removed watches count as spent. More could be made without any write. */
   private static final int MAX_REMOVED_AS_SPENT = 1024;
 
+  /** After an import, so many dropped watches are remembered. Any may have been held before. */
+  private static final int MAX_DROPPED_UNKNOWN = 4096;
+
   private final Map<Watch, LocalSubscription> byWatch = new LinkedHashMap<>(2);
   private final Watcher watcher;
   private final WatchClient client;
@@ -85,11 +88,17 @@ public final class SessionWatches implements HeldWatches {
   /** Whether its client may yet list, behind a request, a watch from before a load. */
   private boolean awaitsUnknown;
 
+  /** The same, even if nothing waits for that any longer. */
+  private boolean mayListUnknown;
+
+  /** That of a reply which waits for a replay. No later event may leave meanwhile. */
+  private long waitingReplyZxid = Long.MAX_VALUE;
+
   private final WithheldChanges withheld = new WithheldChanges();
 
   /**
    * When each dropped watch that a late list may yet name had fired or been removed, by its
-   * fingerprint. There are no more of them than were restored.
+   * fingerprint. There are no more of them than were restored, but after an import.
    */
   private Map<Long, Long> droppedUnlisted = Collections.emptyMap();
 
@@ -307,7 +316,9 @@ public final class SessionWatches implements HeldWatches {
         recent = null;
         pathChars -= watch.path().length();
         feedReader.stopListening(local);
-        if (local.mayBeListedLate && local.firedAt > 0) {
+        if (local.firedAt > 0
+            && (local.mayBeListedLate
+                || (mayListUnknown && droppedUnlisted.size() < MAX_DROPPED_UNKNOWN))) {
           droppedUnlisted = droppedUnlisted.isEmpty() ? new HashMap<>() : droppedUnlisted;
           droppedUnlisted.put(WatchFilter.fingerprint(watch), local.firedAt);
         }
@@ -408,6 +419,7 @@ public final class SessionWatches implements HeldWatches {
   /** Any reply or event could pass one that is owed, so all wait until the list is over. */
   public void awaitUnknown() {
     awaitsUnknown = true;
+    mayListUnknown = true;
   }
 
   public boolean awaitsUnknown() {
@@ -550,6 +562,21 @@ public final class SessionWatches implements HeldWatches {
     return hasUndelivered() && changes().element().compareTo(last) <= 0;
   }
 
+  /** Whether one through the position could leave, but for the client's list or link. */
+  public boolean hasDueThrough(LogPosition last) {
+    return hasUndeliveredThrough(last) && hasUndeliveredThrough(waitingReplyZxid);
+  }
+
+  /** {@code Long.MAX_VALUE} stands for none. */
+  void stopAtReply(long zxid) {
+    waitingReplyZxid = zxid;
+  }
+
+  /** Whether a replay has yet to add some of the changes through the version. */
+  boolean lacksSomeThrough(long version) {
+    return knownThrough != null && knownThrough.compareTo(new LogPosition.EndOf(version)) < 0;
+  }
+
   /** Null holds nothing back. */
   public void holdBackAfter(@Nullable LogPosition last) {
     knownThrough = last;
@@ -620,15 +647,16 @@ public final class SessionWatches implements HeldWatches {
    * @param endsZxid it also pauses as soon as it is not {@linkplain #isWithinZxid within a zxid}
    */
   void deliver(long throughZxid, long maxBytes, boolean endsZxid) {
+    long lastZxid = Math.min(throughZxid, waitingReplyZxid);
     long bytes = 0;
     int taken = 0;
     isPaused = false;
-    while (hasUndeliveredThrough(throughZxid)
+    while (hasUndeliveredThrough(lastZxid)
         && !awaitsUnknown
         && (knownThrough == null || hasUndeliveredThrough(knownThrough))) {
       Change change = changes().element();
       isPaused = bytes >= maxBytes || (endsZxid && taken > 0 && !isWithinZxid());
-      if (isPaused || !deliverOldest(change, throughZxid)) {
+      if (isPaused || !deliverOldest(change, lastZxid)) {
         break;
       }
       bytes += change.weightBytes();

@@ -37,6 +37,9 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
     COLLECTING
   }
 
+  /** The replies of writes that have committed by the version, and the task that queues them. */
+  private record Committed(long version, Runnable answer) {}
+
   protected final StoreContext context;
   protected final WatchClient client;
   protected final SessionIdentity identity;
@@ -48,6 +51,12 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
 
   /** Answers calls, if that waits for the client's list of watches. */
   private @Nullable Runnable heldUp;
+
+  /** Null unless replies wait for a replay, whose steps then go on as if the session were idle. */
+  private @Nullable Committed aheadOfReplay;
+
+  /** Whether a write has had the last turn of a replay. */
+  private boolean hasYielded;
 
   /** Null unless some of its subscriptions may still name another feed. */
   private @Nullable Redirection redirection;
@@ -181,16 +190,17 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
       behind.setStalled(client.awaitsLease());
     }
     if (step != Step.NONE
-        || (isPacedReplay()
-            && redirection == null
-            && client.isIdle()
-            && garbage.beginStepInReplay())
+        || catchesUpWithReplies()
+        || (isPacedReplay() && redirection == null && isIdle() && garbage.beginStepInReplay())
         || !client.isReady()) {
       return true;
     }
-    if (!client.isIdle()) {
+    if (!isIdle()) {
       // A session whose calls always overlapped would never get round to anything else.
       return (behind != null && goesOnToReplies(behind)) || isChoreDue();
+    }
+    if (yieldsToAWrite()) {
+      return false;
     }
     if (behind == null ? movesCursor() : catchesUp(behind)) {
       return true;
@@ -198,11 +208,45 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
     hasMovedCursor = false;
     hasChores |= isResuming();
     return takeTurn()
+        || aheadOfReplay != null
         || beginChore()
         // The log goes with the session, so the events of its ephemerals must come by the feed.
         || (redirection != null
             && client.nextCall() instanceof Call call
             && call.request() instanceof Request.Close);
+  }
+
+  /** Whether a replay has yet to read some changes. Only writes may begin meanwhile. */
+  public boolean isReplaying() {
+    return watches.isHeldBack();
+  }
+
+  /** A replay may take any time, and a lock that its client has released must not wait for that. */
+  private boolean yieldsToAWrite() {
+    hasYielded =
+        !hasYielded
+            && isReplaying()
+            && isPacedReplay()
+            && redirection == null
+            && client.isIdle()
+            && (behind == null || !behind.hasSlice())
+            && client.nextCall() instanceof Call call
+            && call.request() instanceof Request.Write;
+    if (hasYielded) {
+      // The gate may not let it begin.
+      context.loop().execute(client::wake);
+    }
+    return hasYielded;
+  }
+
+  private boolean catchesUpWithReplies() {
+    if (!(aheadOfReplay instanceof Committed writes) || watches.lacksSomeThrough(writes.version)) {
+      return false;
+    }
+    aheadOfReplay = null;
+    watches.stopAtReply(Long.MAX_VALUE);
+    writes.answer.run();
+    return true;
   }
 
   /** Gives events the turn, unless they had the last one. So no stream of them starves the rest. */
@@ -277,8 +321,8 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
 
   /**
    * Whether replies at the version, which the watermark has reached, would overtake an event that
-   * has yet to be polled, that the client may yet ask for, or that waits for its turn. If so, the
-   * task is run when it is worth asking again.
+   * has yet to be polled or replayed, that the client may yet ask for, or that waits for its turn.
+   * If so, the task is run when it is worth asking again.
    *
    * @param firstZxid that of the first reply. Some or all of the events through it are queued
    */
@@ -289,6 +333,9 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
     }
     if (watches.awaitsListThrough(version)) {
       heldUp = retry;
+    } else if (watches.lacksSomeThrough(version)) {
+      aheadOfReplay = new Committed(version, retry);
+      watches.stopAtReply(firstZxid);
     } else {
       deliverSome(firstZxid);
       if (behind == null) {
@@ -379,9 +426,9 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
     return isIdle() ? isUntold || (behind != null && !isPacedReplay()) : heldUp == null;
   }
 
-  /** Whether neither it nor its session is in a step. */
+  /** Whether neither it nor its session is in a step, but for one that waits for a replay. */
   public boolean isIdle() {
-    return step == Step.NONE && client.isIdle();
+    return step == Step.NONE && (client.isIdle() || aheadOfReplay != null);
   }
 
   /** Why they cannot all be subscribed to, or OK. */
