@@ -63,6 +63,21 @@ class LoadedWatchTest {
     assertThat(client.events()).containsOnly("CREATED /a/later");
   }
 
+  @Test
+  @ExpectedToFail(value = "Nothing logs a change for an unknown watch", withExceptions = KnownBug.class)
+  void betterStillItIsToldOfThoseChanges() {
+    owner.must(create("/a", PERSISTENT), Client.addWatch("/a", true));
+    new Copy(old).finish().load(rig).join();
+    rig.connect(0).must(create("/a/x", PERSISTENT), Client.delete("/a/x"));
+
+    Client client = resumed();
+    client.connect(1);
+    client.must(client.setPersistentWatches(List.of(), List.of("/a")), exists("/", false));
+
+    KnownBug.showsIn(
+        () -> assertThat(client.events()).containsExactly("CREATED /a/x", "DELETED /a/x"));
+  }
+
   /** The others have made a crowd for its creation, but no longer for its deletion. */
   @Test
   void itIsNotToldOfAPartOfThoseChanges() {
