@@ -33,6 +33,6 @@
 
 **Not taken.** To keep the subscriptions until the list has come would keep them for good for a busy Node.js client with no list, and every change to their znodes would be logged for it.
 
-**What is left.** After an import no watch is restored, so none is remembered. Requests then wait for the list for a whole timeout, and only a list that is later still can meet the first cause.
+**After an import** no watch is restored, so at first none was remembered, and a list that was over T late met the first cause. The first connection after an import now remembers any watch that it drops, up to 4,096 of them (`LoadedWatchTest.aListThatLateRepeatsNoEvent`).
 
 **The tests.** `LateListRepeatTest`. `norIfItsWatchHadBeenSetAgainAndNotPresumed` has the seed's frames. With the fix, the seed's run is the same until its list arrives, and passes.

@@ -10,6 +10,6 @@
 
 **The fix.** Events go in slices, and the cursor does not move twice without a turn for calls and chores. A round of retention begins only between two zxids, and goes by the events that were sent. The lock was then gone after 1.0 s, the reply came after 4.1 s, and the store refused nothing in 160 s.
 
-**What stays.** After a reconnect, calls still wait until the replay has caught up, as a second model showed (`soIsOneThatHasReconnected`, expected to fail). A replay's pages are steps of the session, so no call can be under way beside them. Its write would have to commit between two pages, and its reply wait for those that follow.
+After a reconnect, calls still waited until the replay had caught up. That has [an entry of its own](bug-a-released-lock-waited-for-a-replay.md).
 
 **Test.** `TakingTurnsTest.aListenerThatStaysBehindIsServedAndHasItsLogTrimmed`.

@@ -12,6 +12,7 @@
 No stock client loses an event that it is owed. Node.js has no persistent watches, and Go repeats its logins ahead of all else, so a later login of Go's is a new one. The same login just after the list never brought those events.
 
 **The cost.** A hand-written client with Go's handshake and persistent watches, which repeats its login only after its requests have been answered, misses the protected events before that. It got them out of order.
+[Those requests now wait](bug-a-read-ahead-of-a-login-loses-an-event.md) for up to 4 T, where they waited for T.
 
 **Not taken.**
 
