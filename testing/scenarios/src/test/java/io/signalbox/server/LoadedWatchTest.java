@@ -64,7 +64,9 @@ class LoadedWatchTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Nothing logs a change for an unknown watch", withExceptions = KnownBug.class)
+  @ExpectedToFail(
+      value = "Nothing logs a change for an unknown watch",
+      withExceptions = KnownBug.class)
   void betterStillItIsToldOfThoseChanges() {
     owner.must(create("/a", PERSISTENT), Client.addWatch("/a", true));
     new Copy(old).finish().load(rig).join();
