@@ -168,7 +168,7 @@ public final class SessionWatches implements HeldWatches {
     heldCount += (local.is(State.IDLE) ? 1 : 0) - (state == State.IDLE ? 1 : 0);
     local.become(state);
     if (state == State.IDLE) {
-      withheld.forget(local);
+      withheld.forget(local.watch);
     }
   }
 
@@ -671,7 +671,7 @@ public final class SessionWatches implements HeldWatches {
     boolean mayYetFire = false;
     List<LocalSubscription> concerned = concernedBy(change);
     for (LocalSubscription local : concerned) {
-      fires |= (local.isHeld() && isNewsTo(local, change)) || withheld.isOwed(local, change);
+      fires |= (local.isHeld() && isNewsTo(local, change)) || withheld.isOwed(local.watch, change);
       mayYetFire |= local.is(State.UNLISTED);
     }
     if (mayYetFire && !fires) {
@@ -768,14 +768,14 @@ public final class SessionWatches implements HeldWatches {
   private boolean mayBeOwedAtLogin(LocalSubscription local, Change change) {
     return local.awaitsList()
         || change.zxid() <= local.listedAt
-        || (client.traits().mayLogInLate() && withheld.hasRoomFor(local, change));
+        || (client.traits().mayLogInLate() && withheld.hasRoomFor(local.watch, change));
   }
 
   private void spend(LocalSubscription local, Change change, boolean isSent) {
     if (change.zxid() <= local.armedAt) {
       // The watch has been set again since. That one stays, as it does in Node.js.
       if (isSent) {
-        withheld.forget(local);
+        withheld.forget(local.watch);
       }
       return;
     }
@@ -791,7 +791,7 @@ public final class SessionWatches implements HeldWatches {
     } else if (!isSent && mayBeHeld && mayBeOwedAtLogin(local, change)) {
       // Meanwhile it stays set. A list looks at its node, which may show a deletion.
       local.withheld |= local.awaitsList();
-      withheld.keep(local, change);
+      withheld.keep(local.watch, change);
     } else {
       if (mayBeHeld && isSent) {
         local.noteSent(change);

@@ -2,6 +2,7 @@ package io.signalbox.server.watch;
 
 import io.signalbox.server.schema.events.Change;
 import io.signalbox.server.schema.events.LongAcls;
+import io.signalbox.server.schema.keys.Watch;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -16,7 +17,7 @@ final class WithheldChanges {
   /** No budget counts them, and a client can choose their size. */
   private static final int MAX_LONG_ACL_BYTES = 64 * 1024;
 
-  private Map<LocalSubscription, Change> byWatch = Collections.emptyMap();
+  private Map<Watch, Change> byWatch = Collections.emptyMap();
   private long longAclBytes;
 
   boolean isEmpty() {
@@ -27,25 +28,25 @@ final class WithheldChanges {
     return byWatch.values();
   }
 
-  boolean isOwed(LocalSubscription local, Change change) {
-    return byWatch.get(local) instanceof Change owed && owed.equals(change);
+  boolean isOwed(Watch watch, Change change) {
+    return byWatch.get(watch) instanceof Change owed && owed.equals(change);
   }
 
-  boolean hasRoomFor(LocalSubscription local, Change change) {
+  boolean hasRoomFor(Watch watch, Change change) {
     return longAclBytes(change) == 0
-        || byWatch.containsKey(local)
+        || byWatch.containsKey(watch)
         || longAclBytes + longAclBytes(change) <= MAX_LONG_ACL_BYTES;
   }
 
-  void keep(LocalSubscription local, Change change) {
+  void keep(Watch watch, Change change) {
     byWatch = isEmpty() ? new LinkedHashMap<>() : byWatch;
-    if (byWatch.putIfAbsent(local, change) == null) {
+    if (byWatch.putIfAbsent(watch, change) == null) {
       longAclBytes += longAclBytes(change);
     }
   }
 
-  void forget(LocalSubscription local) {
-    if (!isEmpty() && byWatch.remove(local) instanceof Change change) {
+  void forget(Watch watch) {
+    if (!isEmpty() && byWatch.remove(watch) instanceof Change change) {
       longAclBytes -= longAclBytes(change);
     }
   }
