@@ -55,4 +55,4 @@ These [could add half to a store](../../experiments/testing-the-servers-of-0.6.m
 No lock waits for that, since an ephemeral frees a second copy of its path. We left the 200 bytes at which a node is rated, though it takes some 80 less by now. They pay for the event's own header and its two ACLs, and without them a small node under an ACL of a few entries could not be deleted.
 So deletes of short paths can still add up to about 200 bytes each for some minutes, by our arithmetic.
 
-**The tests.** `CrowdedFullStoreTest`, `FullStoreTest.aLastResortStopsAtAThirdMark`, and `OverfullStoreTest` from `soDoThoseThatHaveAWatcherEachPastTheThirdMark` on. That class counts groups as the store does again.
+**The tests.** `CrowdedFullStoreTest`, `FullStoreTest.aLastResortStopsAtAThirdMark`, and `OverfullStoreTest`. [No delete is refused any more](bug-a-full-store-refused-deletes.md).

@@ -158,9 +158,8 @@ class OverfullStoreTest {
     long withParents = heapBytes();
     IntStream.range(0, 10).forEach(i -> holder.must(delete(top + "/" + i)));
 
-    // The groups of the ten parents stay until their subscriptions have gone.
     assertThat(withParents).isLessThan(before + 1000);
-    assertThat(heapBytes()).isLessThan(before + 1000 + 10L * (104 + top.length()));
+    assertThat(heapBytes()).isLessThan(before + 1000);
     stranger.must(exists("/", false));
     assertThat(stranger.events()).filteredOn(it -> !it.startsWith("CREATED")).hasSize(70);
   }
@@ -278,22 +277,33 @@ class OverfullStoreTest {
     assertThat(heapBytes()).isLessThan(before * 5 / 4);
   }
 
-  @Test
-  void soDoThoseThatHaveAWatcherEachPastTheThirdMark() {
-    String parent = "/" + "p".repeat(8000);
+  /** The watchers keep the node's own copy of its path, so its deposit pays for the event. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, true",
+    "4, true",
+    "43, true",
+    "60, true",
+    "200, true",
+    "8000, true",
+    "8000, false"
+  })
+  void soDoThoseThatHaveAWatcherEach(int chars, boolean isPastThirdMark) {
+    String parent = "/" + "p".repeat(chars);
     holder.must(create(parent, PERSISTENT));
     holder.must(times(200, i -> create(parent + "/" + i, PERSISTENT)));
     stranger.must(times(200, i -> exists(parent + "/" + i, true)));
     stranger.must(addWatch(parent, false), addWatch("/", true));
-    exhaust();
+    overfill();
+    rig.store.setExhausted(isPastThirdMark);
     long before = heapBytes();
 
-    holder.outcomes(times(200, i -> delete(parent + "/" + i)));
-
-    assertThat(heapBytes()).isLessThan(before * 5 / 4);
-    stranger.must(close());
-    rig.runFor(ofSeconds(5));
     holder.must(times(200, i -> delete(parent + "/" + i)));
+
+    // From the third mark, that stays below what a node that has lost its disk may copy.
+    assertThat(heapBytes()).isLessThan(before * 136 / 130);
+    stranger.must(exists("/", false));
+    assertThat(stranger.events()).filteredOn(it -> it.startsWith("DELETED")).hasSize(200);
   }
 
   @ParameterizedTest

@@ -193,7 +193,13 @@ final class EventFanOut {
             ? Long.MAX_VALUE
             : writtenBytes + MAX_PRIVATE_BYTES_IN_ALL;
     for (int i = 0; i < events.size() && into.fits(); i++) {
+      long before = into.writtenBytes();
       deliver(events.get(i), shareAll, toAll);
+      // A watched node frees far less than it is rated at. Only the frugal attempt may count on
+      // that.
+      if (!isFrugal && events.get(i).type == EventType.DELETED && into.writtenBytes() > before) {
+        into.leave(Nodes.OVERHEAD_BYTES);
+      }
       if (judgedBytes > Limits.MAX_TRANSACTION_BYTES) {
         into.markOversized();
       }
@@ -211,12 +217,11 @@ final class EventFanOut {
   }
 
   private void deliver(Event event, boolean shareAll, boolean toAll) {
-    boolean mayBeWatched =
-        (event.oneShots & DATA) != 0 && deliver(event, Watch.Kind.DATA, shareAll);
-    mayBeWatched |=
-        (event.oneShots & CHILDREN) != 0 && deliver(event, Watch.Kind.CHILDREN, shareAll);
-    if (mayBeWatched && event.type == EventType.DELETED && layout.listsWithNode()) {
-      into.keep(Nodes.bytesKeptBySubscribers(event.entry.key, event.entry.stored));
+    if ((event.oneShots & DATA) != 0) {
+      deliver(event, Watch.Kind.DATA, shareAll);
+    }
+    if ((event.oneShots & CHILDREN) != 0) {
+      deliver(event, Watch.Kind.CHILDREN, shareAll);
     }
     WatchTables watchTables = view.tables().watchTables();
     List<Watch> persistent = persistentFiredBy(event.type, event.entry.path(), toAll);
@@ -234,8 +239,7 @@ final class EventFanOut {
     }
   }
 
-  /** Tells whether subscribers may be stored for the watch. */
-  private boolean deliver(Event event, Watch.Kind oneShot, boolean shareAll) {
+  private void deliver(Event event, Watch.Kind oneShot, boolean shareAll) {
     PathEntry entry = event.entry;
     if (entry.wasVacant() && oneShot == Watch.Kind.DATA) {
       Watch watch = Watch.data(entry.path());
@@ -243,17 +247,16 @@ final class EventFanOut {
           && log(event, watch, shareAll ? List.of() : withNew(List.of(), watch), shareAll)) {
         dependOnSubscribers(entry, oneShot);
       }
-      return false;
+      return;
     }
     List<Subscriber> stored = shareAll ? List.of() : storedSubscribers(entry, oneShot);
     if (shareAll || !stored.isEmpty() || !newSubscribers.isEmpty()) {
       Watch watch = new Watch(oneShot, entry.path());
       if (!log(event, watch, shareAll ? stored : withNew(stored, watch), shareAll)) {
-        return true;
+        return;
       }
     }
     dependOnSubscribers(entry, oneShot);
-    return !stored.isEmpty();
   }
 
   /** All of them, or more than the limit. */

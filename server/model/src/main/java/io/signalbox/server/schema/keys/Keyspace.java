@@ -25,7 +25,7 @@ import java.util.List;
  *                 g               its version: how often it was set
  *                 h               more children ever created: see SequenceReservation
  *                 i               (never there: only a delete clears it)
- *                 j               (left by 0.3, and means nothing)
+ *                 j               (a deposit, or left by 0.3: never read)
  *                 k               mzxid, the store time of that set        StoreTime
  *                 x number        a chunk of data too big for b            Nodes
  *                 y session       the feed of a subscriber to its data     WatchTables
@@ -146,6 +146,7 @@ public final class Keyspace {
   public static final char VERSION = 'g';
   public static final char CHILDREN_RESERVED = 'h';
   public static final char EXISTENCE = 'i';
+  public static final char DEPOSIT = 'j';
   public static final char LAST_SET = 'k';
   public static final char CHUNK = 'x';
   public static final char DATA_SUBSCRIBERS = 'y';

@@ -37,9 +37,6 @@ public final class TransactionBuilder {
 
   private long freedBytes;
 
-  /** The part of that which may stay in the store after all. */
-  private long keptBytes;
-
   private boolean addsForGood;
 
   /** Where among the mutations the change to the {@link NodeCounts} is, or -1. */
@@ -112,7 +109,7 @@ public final class TransactionBuilder {
    * go whatever strangers watch, and keeps a heap whose every node is deleted so at two thirds.
    */
   public boolean isDeferrable() {
-    return !grows && leavesMoreThan(freedBytes);
+    return !grows && leftBytes > freedBytes + freedBytes / 4;
   }
 
   /** It adds a session or an ephemeral, of which there is no bound to the number. */
@@ -120,18 +117,9 @@ public final class TransactionBuilder {
     addsForGood = true;
   }
 
-  /** So much of what it frees is in fact held by others for now. */
-  public void keep(long bytes) {
-    keptBytes += bytes;
-  }
-
   /** Whether a store that is about to run out of room may refuse it. */
   public boolean isLastResort() {
-    return !grows && (addsForGood || (keptBytes > 0 && leavesMoreThan(freedBytes - keptBytes)));
-  }
-
-  private boolean leavesMoreThan(long bytes) {
-    return leftBytes > bytes + bytes / 4;
+    return !grows && addsForGood;
   }
 
   /** Makes it count as too large, though a store might take it. */
@@ -226,7 +214,6 @@ public final class TransactionBuilder {
     isOversized |= other.isOversized;
     leftBytes += other.leftBytes;
     freedBytes += other.freedBytes;
-    keptBytes += other.keptBytes;
     addsForGood |= other.addsForGood;
   }
 

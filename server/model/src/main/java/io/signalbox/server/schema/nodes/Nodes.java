@@ -22,6 +22,7 @@ import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
 import io.signalbox.protocol.Bytes;
 import io.signalbox.runtime.Invariant;
+import io.signalbox.server.schema.events.LongAcls;
 import io.signalbox.server.schema.keys.Chunks;
 import io.signalbox.server.schema.keys.Keyspace;
 import io.signalbox.server.schema.keys.Paths;
@@ -45,6 +46,9 @@ public final class Nodes {
 
   /** Data up to this size comes with the Stat. More would slow every look at a big node. */
   public static final int MAX_INLINE_BYTES = 16 * 1024;
+
+  /** The event of such a node's delete adds under 4% to what it and its watch took. */
+  private static final int MAX_PATH_BYTES_WITHOUT_DEPOSIT = 48;
 
   /** What follows the zxid and precedes the ACL, and likewise the data. */
   private static final int IDENTITY_BYTES = 3 * Long.BYTES + Integer.BYTES;
@@ -322,6 +326,7 @@ public final class Nodes {
     return node.exists()
         ? (long) OVERHEAD_BYTES
             + path.length()
+            + depositBytes(path.length(), node)
             + node.identity().acl().length
             + node.content().length()
         : 0;
@@ -330,6 +335,7 @@ public final class Nodes {
   /**
    * It must not be rated high, or deletes could exhaust a store. That keeps a group's name once, so
    * a node has one copy of its path, its name in the parent's list, and a path in its owner's.
+   * While subscribers keep the first, it frees its deposit instead.
    */
   private static long freedBytes(String path, Key key, Node before, Node after) {
     if (!before.exists()) {
@@ -348,11 +354,17 @@ public final class Nodes {
   }
 
   /**
-   * What a node's delete does not free while it has subscribers, since they lie in its group. An
-   * ephemeral frees a second copy of its path, which pays for its event.
+   * The room that a node sets aside for the event of its delete, so that no store need refuse that.
+   * Subscribers keep its group, so the event's path and the group of a lent ACL need other room. An
+   * ephemeral has a second copy of its path, and lends nothing
+   * (journal/bugs/capacity/bug-a-full-store-refused-deletes.md).
    */
-  public static long bytesKeptBySubscribers(Key key, Node deleted) {
-    return deleted.exists() && deleted.identity().owner() == 0 ? Keyspace.pathBytes(key) : 0;
+  private static int depositBytes(int pathBytes, Node node) {
+    if (node.identity().owner() != 0) {
+      return 0;
+    }
+    return (pathBytes > MAX_PATH_BYTES_WITHOUT_DEPOSIT ? pathBytes : 0)
+        + (node.identity().acl().length > LongAcls.MAX_UNLENT_BYTES ? OVERHEAD_BYTES : 0);
   }
 
   private void update(Key key, Node before, Node after, int version, TransactionBuilder into) {
@@ -365,6 +377,10 @@ public final class Nodes {
       at = Bytes.putInt(value, at, identity.aversion());
       Bytes.put(value, at, identity.acl());
       into.add(versionstamps.set(key, identity.czxid(), value));
+      int deposit = depositBytes(Keyspace.pathBytes(key), after);
+      if (deposit > 0) {
+        into.add(new Mutation.Set(key.withLastByte(Keyspace.DEPOSIT), new byte[deposit]));
+      }
     }
     if (!after.sharesContentWith(before)) {
       if (before.exists()) {
