@@ -1,6 +1,6 @@
 # A shrink over narrow links
 
-2027-01-10 · current
+2027-01-10 · replaced by [the fix](../bugs/store/bug-a-move-over-narrow-links-stopped-writes.md)
 
 Once [the pods' hooks held](../bugs/operations/bug-a-pods-hook-ran-out-of-memory.md), a shrink from six pods to three could run for long. It had 300 MB of data, and what reached each pod that stayed was limited to 2.5 Mbit/s, with a queue of about 80 kB.
 The hooks held for all 900 s, and let their pods go only after the removal. But the move was not over by then, the order log reached term 365, and writes stopped for up to 351 s. **That is not fixed.**

@@ -19,6 +19,7 @@ final class Bottleneck {
   private long bytesPerSecond;
   private long freeNanos;
   private long carriedBytes;
+  private long longestWaitNanos;
   private boolean hasOrderLog;
 
   Bottleneck(Simulation simulation) {
@@ -40,6 +41,11 @@ final class Bottleneck {
     return carriedBytes;
   }
 
+  /** For which any frame has been in the queue, as a heartbeat behind it would have been. */
+  Duration longestWait() {
+    return Duration.ofNanos(longestWaitNanos);
+  }
+
   Consumer<ByteBuffer> before(Loop loop, Link link, Consumer<ByteBuffer> sender) {
     return frame -> {
       if (!link.peer().host().equals(host) || !isQueued(Message.CODEC.decode(frame))) {
@@ -50,6 +56,7 @@ final class Bottleneck {
       long nowNanos = simulation.nowNanos();
       freeNanos =
           Math.max(freeNanos, nowNanos) + frame.remaining() * 1_000_000_000L / bytesPerSecond;
+      longestWaitNanos = Math.max(longestWaitNanos, freeNanos - nowNanos);
       loop.schedule(Duration.ofNanos(freeNanos - nowNanos), () -> sender.accept(frame));
     };
   }

@@ -114,6 +114,7 @@ final class PartitionCopy {
 
   void onPiece(Message.Piece answer) {
     if (asking && answer.copy() == id && answer.piece() == piece && !answer.blocks().isEmpty()) {
+      context.sender().send(donor, new Message.AskPiece(id, partition, leastRound, ~piece));
       asking = false;
       patience.onAnswered(silentTicks);
       silentTicks = 0;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.signalbox.store.protocol.Message;
 import io.signalbox.store.protocol.NodeContext;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,9 @@ final class PartitionDonor {
   /** A peer asks again and again, but a piece is sent again only once it must have been lost. */
   private final Map<Integer, Timeout> resendTimeouts = new TreeMap<>();
 
+  /** Each lasts for as long as one copy follows another. */
+  private final Map<Integer, CopyPace> paces = new TreeMap<>();
+
   /** The peers whose last copy from here was given up for want of memory. */
   private final Set<Integer> givenUp = new TreeSet<>();
 
@@ -47,6 +51,8 @@ final class PartitionDonor {
     boolean working = true;
     int silentTicks;
     long sentTicks;
+    long sentNanos;
+    boolean hasArrived;
 
     Transfer(long copy, int partition, CopyProgress progress) {
       this.copy = copy;
@@ -73,13 +79,28 @@ final class PartitionDonor {
       transfer.silentTicks = 0;
       Message.Piece last = transfer.last.orElseThrow();
       long waitedTicks = ticks - transfer.sentTicks;
-      if (ask.piece() == last.piece() && waitedTicks >= resendTimeout(node).ticks()) {
+      long bytes = last.blocks().stream().mapToLong(ByteBuffer::remaining).sum();
+      CopyPace pace = pace(node);
+      if (ask.piece() == ~last.piece() && !transfer.hasArrived) {
+        transfer.hasArrived = true;
+        boolean isEmpty = last.piece() == 0 && last.blocks().size() == 1;
+        pace.onArrived(bytes, isEmpty, transfer.sentNanos, context.loop().nowNanos());
+      } else if (ask.piece() == last.piece()
+          && waitedTicks
+              >= resendTimeout(node).ticks() + pace.timeFor(bytes).dividedBy(NodeContext.TICK)) {
         resendTimeout(node).onExpired();
         transfer.sentTicks = ticks;
         context.sender().send(node, last);
       } else if (ask.piece() == last.piece() + 1 && last.blocks().getLast().hasRemaining()) {
         resendTimeout(node).onAnswered(waitedTicks);
-        make(node, transfer, ask.piece());
+        pace.onAsked();
+        transfer.working = true;
+        Duration rest = pace.restAt(context.loop().nowNanos());
+        if (rest.isZero()) {
+          make(node, transfer, ask.piece());
+        } else {
+          context.loop().schedule(rest, () -> make(node, transfer, ask.piece()));
+        }
       }
     }
   }
@@ -91,6 +112,7 @@ final class PartitionDonor {
       transfer.progress.tick();
       if (!transfer.working && ++transfer.silentTicks > PATIENCE_TICKS) {
         end(node);
+        paces.remove(node);
       }
     }
   }
@@ -102,6 +124,11 @@ final class PartitionDonor {
 
   private Timeout resendTimeout(int node) {
     return resendTimeouts.computeIfAbsent(node, _ -> new Timeout(RESEND_TICKS, PATIENCE_TICKS));
+  }
+
+  private CopyPace pace(int node) {
+    return paces.computeIfAbsent(
+        node, _ -> new CopyPace(BLOCKS_PER_PIECE * context.tuning().pieceBytes()));
   }
 
   private void begin(int node, Message.AskPiece ask) {
@@ -124,7 +151,7 @@ final class PartitionDonor {
   }
 
   private void make(int node, Transfer transfer, int number) {
-    transfer.working = true;
+    int bytes = number == 0 && pace(node).isSlowedDown() ? 0 : pace(node).pieceBytes();
     PartitionFile source = transfer.source.orElseThrow();
     shards
         .loopOf(transfer.partition)
@@ -134,12 +161,7 @@ final class PartitionDonor {
                 context.loop().execute(() -> onGivenUp(node));
                 return;
               }
-              List<ByteBuffer> blocks = new ArrayList<>();
-              // The first block is only the file's head.
-              int count = BLOCKS_PER_PIECE + (number == 0 ? 1 : 0);
-              do {
-                blocks.add(source.next());
-              } while (blocks.size() < count && blocks.getLast().hasRemaining());
+              List<ByteBuffer> blocks = nextBlocks(source, number == 0, bytes);
               Message.Piece piece = new Message.Piece(transfer.copy, number, blocks);
               context
                   .loop()
@@ -153,9 +175,25 @@ final class PartitionDonor {
                         transfer.working = false;
                         transfer.last = Optional.of(piece);
                         transfer.sentTicks = ticks;
+                        transfer.sentNanos = context.loop().nowNanos();
+                        transfer.hasArrived = false;
                         context.sender().send(node, piece);
                       });
             });
+  }
+
+  private static List<ByteBuffer> nextBlocks(PartitionFile source, boolean withHead, int bytes) {
+    List<ByteBuffer> blocks = new ArrayList<>();
+    if (withHead) {
+      blocks.add(source.next(0));
+    }
+    for (int left = bytes, count = 0;
+        left > 0 && count < BLOCKS_PER_PIECE && !source.isClosed();
+        count++) {
+      blocks.add(source.next(left));
+      left -= blocks.getLast().remaining();
+    }
+    return blocks;
   }
 
   private void onGivenUp(int node) {

@@ -22,12 +22,13 @@ final class PartitionFile {
   private final Partition partition;
   private final KeyGroup group;
   private final Position position;
-  private final int blockBytes;
+  private final int mostBlockBytes;
   private final long dataBytes;
 
   /** Those of the last table of the index for which there was no room. */
   private final ArrayDeque<Rest> unfinished = new ArrayDeque<>();
 
+  private int blockBytes;
   private boolean begun;
   private boolean closed;
   private int nextTag;
@@ -40,7 +41,7 @@ final class PartitionFile {
     this.partition = partition;
     this.group = partition.pages.group;
     this.position = position;
-    this.blockBytes = blockBytes;
+    this.mostBlockBytes = blockBytes;
     this.dataBytes = partition.size().dataBytes();
     partition.pin(position.round());
   }
@@ -90,11 +91,22 @@ final class PartitionFile {
 
   /** The next block, which is empty at the end. */
   ByteBuffer next() {
-    return next(new ByteWriter((int) Math.min(blockBytes + blockBytes / 8, dataBytes)));
+    return next(mostBlockBytes);
+  }
+
+  /** The same, with fewer bytes if those are wanted, but at least a row. */
+  ByteBuffer next(int wantedBytes) {
+    int bytes = Math.min(wantedBytes, mostBlockBytes);
+    return next(new ByteWriter((int) Math.min(bytes + bytes / 8, dataBytes)), bytes);
   }
 
   /** Makes it in place of what the writer has. */
   ByteBuffer next(ByteWriter out) {
+    return next(out, mostBlockBytes);
+  }
+
+  private ByteBuffer next(ByteWriter out, int bytes) {
+    blockBytes = bytes;
     out.clear();
     Invariant.check(!closed, "a round is read only while it is pinned");
     if (!begun) {
