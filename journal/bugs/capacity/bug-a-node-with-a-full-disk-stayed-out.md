@@ -28,4 +28,4 @@ It first follows the order log to its end, since a copy needs every section from
 **Test.** `FullStoreTest.evenIfThatDiskIsSmallerThanTheReserve`.
 
 **Still open,** and found by a first form of that test. Sections stay in the log until the node has applied some seconds past them. If those seconds' writes alone fill its disk, it can neither trim nor go on, though its data are no larger than its peers'.
-A copy would free that log. We had no time to test so wide a reason to copy. `FullStoreTest.aNodeWhoseDiskWasFilledByAFewSecondsOfOverwritesCatchesUpAfterThem` is expected to fail.
+A copy would free that log. [That has been done since](../store/bug-a-slow-node-filled-its-disk.md).

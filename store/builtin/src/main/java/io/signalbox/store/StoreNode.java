@@ -256,13 +256,7 @@ public final class StoreNode {
       GossipView view = view();
       watchdog.tick(view, identity.node());
       parts.get().order().onView(view);
-      parts
-          .get()
-          .data()
-          .tick(
-              view,
-              watchdog.hangs(Watchdog.Chore.CHECKPOINTS),
-              parts.get().order().damagedSegment());
+      parts.get().data().tick(view, parts.get().order().damagedSegment());
       if (view.isLoading()) {
         force.hold();
       } else if (force.isGiven() && !view.hasOnlyUnorderedData()) {

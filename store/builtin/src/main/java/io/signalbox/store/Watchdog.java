@@ -65,7 +65,7 @@ final class Watchdog {
     return watched;
   }
 
-  boolean hangs(Chore chore) {
+  private boolean hangs(Chore chore) {
     return chores.get(chore) instanceof DiskLoop it && it.hangs();
   }
 

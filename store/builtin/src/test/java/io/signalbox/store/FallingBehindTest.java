@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that is behind while the writes go on catches up, or else stops and says so. */
 class FallingBehindTest {
@@ -69,6 +70,46 @@ class FallingBehindTest {
     }
 
     story.awaitCaughtUp();
+    story.assertNothingLost();
+  }
+
+  /** Each file takes so long that the oldest of them would hold back a minute of the log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLogOfANodeWithSlowCheckpointsOrCopiesStaysBounded(boolean isWiped) {
+    Story story = new Story(3, SMALL_LOG);
+    int slow = (story.leader() + 1) % 3;
+    story.write(200);
+    keepWriting(story, 10_000, Duration.ofMillis(20));
+    story.letPass(15_000);
+    if (isWiped) {
+      story.cluster.losePower(slow);
+      story.cluster.wipe(slow);
+      story.cluster.start(slow);
+    }
+    boolean[] isSlow = {true};
+    story
+        .cluster
+        .process(slow)
+        .afterEachStep(
+            loop -> {
+              var files = story.cluster.loops(slow).get("store-checkpoints");
+              if (loop == files && isSlow[0]) {
+                files.stall(Duration.ofMillis(1500));
+              }
+            });
+
+    for (int second = 0; second < 120; second++) {
+      story.letPass(1000);
+      assertThat(story.cluster.disks[slow].usedBytes()).isLessThan(12L << 20);
+    }
+
+    isSlow[0] = false;
+    story.cluster.losePower(slow);
+    story.cluster.start(slow);
+    story.awaitCaughtUp();
+    story.cluster.losePower((slow + 1) % 3);
+    story.letPass(2000);
     story.assertNothingLost();
   }
 

@@ -7,7 +7,6 @@ import io.signalbox.contract.Limits;
 import io.signalbox.contract.Mutation;
 import io.signalbox.contract.Outcome;
 import io.signalbox.contract.Transaction;
-import io.signalbox.fakes.KnownBug;
 import io.signalbox.fakes.SimulatedDisk;
 import io.signalbox.store.protocol.StoreTuning;
 import java.util.List;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Past a high-water mark the store refuses what grows, and goes on with everything else. */
 class FullStoreTest {
@@ -226,9 +224,6 @@ class FullStoreTest {
 
   /** Sections stay in the log until the node has applied some seconds more than them. */
   @Test
-  @ExpectedToFail(
-      value = "It copies only to be rid of deleted data, and not of a log that it cannot trim",
-      withExceptions = KnownBug.class)
   void aNodeWhoseDiskWasFilledByAFewSecondsOfOverwritesCatchesUpAfterThem() {
     Story story = overfillOneDiskAndDelete(7, 5, true);
     overwrite(story, 1000);
@@ -258,7 +253,7 @@ class FullStoreTest {
   }
 
   private static void checkThatItStandsIn(Story story) {
-    KnownBug.showsIn(() -> story.awaitCaughtUp());
+    story.awaitCaughtUp();
     story.cluster.losePower(0);
     story.letPass(2000);
     overwrite(story, 10);

@@ -169,10 +169,11 @@ public record GossipView(
    * room for those, and otherwise zero.
    *
    * @param roomBytes what it could hold, if that is more than the capacity that it has told
+   * @param logBytes what it could then trim
    */
-  public long bytesThatCopiesWouldFree(int node, long roomBytes) {
-    return capacities.wouldHaveRoom(layout, node, roomBytes, this::isWitness)
-        ? capacities.bytesAboveOthers(layout, node, this::isWitness)
+  public long bytesThatCopiesWouldFree(int node, long roomBytes, long logBytes) {
+    return capacities.wouldHaveRoom(layout, node, roomBytes + logBytes, this::isWitness)
+        ? capacities.bytesAboveOthers(layout, node, this::isWitness) + logBytes
         : 0;
   }
 

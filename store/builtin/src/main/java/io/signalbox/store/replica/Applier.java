@@ -253,12 +253,8 @@ final class Applier {
     if (!loading && hasMoreLogThanACopy()) {
       copyWhereBehind(_ -> true, view, "they have more log to replay than data");
     }
-    // It has no room to log the deletes, but each copy takes the place of a larger checkpoint.
-    if (!loading
-        && room.isExhausted()
-        && view.bytesThatCopiesWouldFree(context.self(), room.mostDataBytes())
-            >= room.worthFreeingBytes()) {
-      copyWhereBehind(_ -> true, view, "its disk is full of what has been deleted");
+    if (!loading && room.isExhausted() && wouldCopiesMakeRoom(view)) {
+      copyWhereBehind(_ -> true, view, "its disk is full of what has been deleted or replaced");
     }
     if (!loading && applied.round() >= view.requiredRound()) {
       // Peers that started together are no measure, and the leader waits for whoever says this.
@@ -346,6 +342,17 @@ final class Applier {
     StoreTuning tuning = context.tuning();
     long most = tuning.keptLogBytes() + 2 * tuning.segmentBytes() + shards.usedBytes();
     return sections.weight() > most && sections.weightAfter(applied.round()) > most;
+  }
+
+  /**
+   * It has no room to log what would let it trim. But each copy takes the place of a larger
+   * checkpoint, and the log goes too, even the part that no checkpoint of its own could free.
+   */
+  private boolean wouldCopiesMakeRoom(GossipView view) {
+    long stuckBytes =
+        sections.weightAfter(applied.round()) == sections.weight() ? sections.weight() : 0;
+    return view.bytesThatCopiesWouldFree(context.self(), room.mostDataBytes(), stuckBytes)
+        >= room.worthFreeingBytes();
   }
 
   /** Gives up those of the partitions that some peer has at a much later round. */
