@@ -179,6 +179,33 @@ class DamagedDiskTest {
     assertThat(story.tryFreshVersion()).isEmpty();
   }
 
+  /** The order log is read first, and its election used to write to it meanwhile. */
+  @ParameterizedTest
+  @CsvSource({"partition-3, store-shard-", "sections.log, store-sync-sections"})
+  void aLoneNodeChangesNothingHoweverLateItFindsTheDamage(String file, String slowLoops) {
+    Story story = new Story(1, file.equals("partition-3") ? NO_ROOM : Story.NO_CHECKPOINTS);
+    story.write(200);
+    story.letPass(2000);
+    story.cluster.crash();
+    SimulatedDisk disk = story.cluster.disks[0];
+    flip(
+        disk,
+        disk.list().stream().filter(it -> it.startsWith(file)).sorted().toList().getFirst(),
+        40);
+    Map<String, ByteBuffer> before = contents(disk, "");
+
+    story.cluster.start(0);
+    var loops = story.cluster.loops(0);
+    story.cluster.simulation.runUntil(
+        () -> loops.containsKey("store-reads"), Duration.ofSeconds(2));
+    loops.keySet().stream()
+        .filter(name -> name.startsWith(slowLoops))
+        .forEach(name -> loops.get(name).stall(Duration.ofSeconds(2)));
+
+    assertThatThrownBy(() -> story.letPass(5000)).isInstanceOf(DiskException.class);
+    assertThat(contents(disk, "")).isEqualTo(before);
+  }
+
   @Test
   void aLoneNodeKeepsADamagedCheckpointAndServesOnceThatIsMended() {
     Story story = new Story(1, NO_ROOM);

@@ -54,6 +54,7 @@ final class OrderLog {
 
   private EntryList entries;
   private int term;
+  private boolean isOpen;
   private boolean whole;
   private long stateCount;
   private long commitRound;
@@ -178,7 +179,10 @@ final class OrderLog {
       seal = Optional.empty();
     }
     requireOwnEnd(hasPeers);
-    wal.repair();
+    if (hasPeers) {
+      wal.repair();
+      isOpen = true;
+    }
     commitRound = Math.max(commitRound, entries.base().round());
     early.onCommitRecovered(commitRound);
     busyRound = entries.last().round();
@@ -186,6 +190,15 @@ final class OrderLog {
     committedLayout().requireKnownFormat();
     syncedRound = entries.last().round();
     salvaged.ifPresent(this::writeAgain);
+  }
+
+  /** A log with no peers changes no file before this, and so commits nothing. */
+  void open() {
+    if (!isOpen) {
+      wal.repair();
+      isOpen = true;
+      sync();
+    }
   }
 
   /** Ends the recovery, given what the disk has of {@link EarlyEntries#uncheckedSections}. */
@@ -242,14 +255,16 @@ final class OrderLog {
 
   /** Notes outside the log how far it has come: see {@link CommitFile}. */
   void noteCommitted() {
-    if (whole && busyRound > commitFile.writtenRound()) {
+    if (isOpen && whole && busyRound > commitFile.writtenRound()) {
       commitFile.write(Math.min(commitRound, syncedRound), committedLayout().format());
     }
   }
 
   /** See {@link WriteAheadLog#scrub}. Tells its {@link WriteAheadLog#damagedSegment}. */
   long scrub() {
-    wal.scrub();
+    if (isOpen) {
+      wal.scrub();
+    }
     return wal.damagedSegment();
   }
 
@@ -361,7 +376,7 @@ final class OrderLog {
     whole = newWhole;
     write(new State(term, whole));
     stateCount = wal.appendedCount();
-    wal.sync();
+    sync();
   }
 
   /** It is about to count as whole only because an operator has said so. */
@@ -376,7 +391,7 @@ final class OrderLog {
 
   void saveSeal(List<Witness> witnesses) {
     write(new Seal(witnesses));
-    wal.sync();
+    sync();
   }
 
   /**
@@ -417,7 +432,9 @@ final class OrderLog {
   }
 
   void sync() {
-    wal.sync();
+    if (isOpen) {
+      wal.sync();
+    }
   }
 
   /** Drops everything, to go on from a committed entry that the leader has trimmed. */

@@ -37,6 +37,12 @@ public interface OwnSections {
   /** Keeps the sections of all later entries, whatever the checkpoints cover. */
   void keepAfter(long round);
 
+  /**
+   * Calls back on the loop once no damage to the node's other files can stop it, so that an only
+   * copy stays as it was found.
+   */
+  void whenChecked(Runnable done);
+
   /** Reads those of the sections that are on the disk, and calls back on the loop. */
   void recover(List<SectionId> ids, Consumer<Recovered> done);
 }

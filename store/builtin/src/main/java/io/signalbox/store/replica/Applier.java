@@ -131,6 +131,11 @@ final class Applier {
     return !loading && applied.round() >= recoveredRound;
   }
 
+  /** Whether it has read all that it would stop for. With peers, or by force, it stops for none. */
+  boolean hasCheckedOnlyCopy() {
+    return hasPeers() || forced || (!loading && applied.round() >= commitRound);
+  }
+
   /** Whether it waits for a section of a committed entry. */
   boolean isBlocked() {
     return stuckTicks > 0;

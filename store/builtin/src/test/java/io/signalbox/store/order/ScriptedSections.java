@@ -41,6 +41,11 @@ final class ScriptedSections implements OwnSections {
   }
 
   @Override
+  public void whenChecked(Runnable done) {
+    done.run();
+  }
+
+  @Override
   public void recover(List<SectionId> ids, Consumer<Recovered> done) {
     logged.subList(synced, logged.size()).clear();
     done.accept(new Recovered(List.copyOf(logged), isDamaged));
