@@ -23,6 +23,9 @@ These are the bytes that a store gained for each delete of an empty znode with i
 
 The worst case is a path of 48 bytes, which gains under 4% of what the znode and its watch took. A store that holds nothing else goes from 1.3 to under 1.36 times its mark, where a wiped node can still copy.
 
+On real processes, three nodes were restarted with so little memory that they stood at about 1.33 times their mark. kazoo then deleted 2,000 watched znodes with paths of 8 kB.
+Before, none was deleted. Now all were, all 2,000 events came, and the data fell from 124 to 122 MB.
+
 | Other option | Verdict, by argument |
 |---|---|
 | List the subscribers of long paths apart. | A new layout, and a second one for every reader. |

@@ -17,7 +17,7 @@ The directory, the settings and the command are the same, and there is no peer. 
 |---|---|
 | The crash mark, which names the directory | It is gone after the reboot or the new pod, in which a disk is usually lost. Where it stays, a directory that was deleted by mistake is the same as one that was deleted to begin anew, or for a restore. That is a first start, too. |
 | A file in the user's home | The same, and a container has none that lasts. |
-| A server that has stayed up | It may have been restarted as well. If not, it cannot tell this from a store that was made anew for a restore, which it has to follow. |
+| A server that has stayed up | It [already refuses the empty store](../../bugs/recovery/bug-servers-never-serve-the-restored-store.md). But it may have been restarted as well. |
 | A client | One that has seen a higher zxid is hung up on already. A new client has seen nothing, and any client can make a zxid up. |
 
 For a disk that forgets its last sync in a loss of power, `DamagedDiskTest.butThatDiskIsTheVeryOneThatACrashLeavesJustBeforeTheSync` shows that the bytes are the same.
