@@ -10,7 +10,7 @@
 
 **Fix.** A donor fits each piece to the link (`CopyPace`).
 
-- It begins with 8 kB, doubles that while a piece takes under 50 ms longer than an empty one, and cuts it when one takes over 100 ms longer. So distance shrinks no piece, nor does a link of over about 80 Mbit/s.
+- It begins with 8 kB, doubles that while a piece takes under 50 ms longer than an empty one, and cuts it when four in a row take over 100 ms longer, or one takes a second. So distance shrinks no piece, nor does a link of over about 80 Mbit/s.
 - The peer says that a piece has arrived before it writes it, so its disk is no part of that time. That is an `AskPiece` with the complement of the number, which 0.6 passes over. A peer of 0.6 says nothing, and gets whole pieces as before.
 - A row is never cut. After one that took over 200 ms the donor rests for as long, up to 500 ms. It also waits longer before it repeats one.
 
@@ -24,6 +24,8 @@ We ran six nodes and a server as processes in network namespaces, with TLS, 60 M
 **What is left.** With no move at all, those links carried 137 to 196 of their 312 kB a second, mostly reports by our reckoning. So a copy gets about 140, and 300 MB take some 18 minutes.
 
 **Not chosen.** [More patience for links](../../experiments/a-shrink-over-narrow-links.md) had failed. To go by the time until the next question needs no new message, but a slow disk would then shrink the pieces. A fixed rate would be a setting.
+
+**A wrong first form** cut the size after each late piece. A node that is short of cores is late whatever it is sent, so it would have got the smallest pieces for good. We saw that by reading. Now it takes four, and whatever holds up the smallest piece counts as distance (`CopyPaceTest`).
 
 **Cost.** One more small message for each piece, and six more round trips before a donor's pieces are whole.
 

@@ -20,12 +20,19 @@ final class CopyPace {
 
   private static final int MOST_PER_LEAST = 64;
 
+  /** A narrow link holds up every piece, and a busy machine only some. */
+  private static final int SLOW_PIECES = 4;
+
+  /** One that is so late is enough. */
+  private static final long VERY_LATE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final int mostBytes;
   private int bytes;
 
   /** Negative until the peer has told of an arrival, which 0.6 never does. */
   private long quickestNanos = -1;
 
+  private int slowPieces;
   private long arrivedNanos;
   private long restNanos;
 
@@ -64,12 +71,18 @@ final class CopyPace {
       return;
     }
     arrivedNanos = nowNanos;
-    restNanos = extraNanos > 2 * MOMENT_NANOS ? Math.min(extraNanos, MAX_REST_NANOS) : 0;
-    if (extraNanos > MOMENT_NANOS) {
-      setBytes(Math.min(bytes / 2, sentBytes * MOMENT_NANOS / extraNanos));
-    } else if (extraNanos < MOMENT_NANOS / 2) {
+    boolean isOversized = sentBytes > 2L * bytes && extraNanos > 2 * MOMENT_NANOS;
+    restNanos = isOversized ? Math.min(extraNanos, MAX_REST_NANOS) : 0;
+    slowPieces = extraNanos > MOMENT_NANOS ? slowPieces + 1 : 0;
+    if (extraNanos < MOMENT_NANOS / 2) {
       setBytes(Math.max(bytes, 2 * Math.min(bytes, sentBytes)));
+    } else if (bytes == mostBytes / MOST_PER_LEAST && sentBytes <= 2L * bytes) {
+      // What holds up the smallest piece is not its size.
+      quickestNanos += extraNanos / 2;
+    } else if (slowPieces == SLOW_PIECES || extraNanos > VERY_LATE_NANOS) {
+      setBytes(Math.min(bytes / 2, sentBytes * MOMENT_NANOS / extraNanos));
     }
+    slowPieces %= SLOW_PIECES;
   }
 
   /** The peer asks for the next piece. */
