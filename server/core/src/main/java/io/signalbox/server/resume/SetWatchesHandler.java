@@ -198,7 +198,9 @@ final class SetWatchesHandler {
           : new Change(version, Change.INFERRED, EventType.DELETED, path, Acls.OPEN);
     }
     if (wasMissing) {
-      return change(node.identity().czxid(), EventType.CREATED, path, node);
+      // A creation that the client's replies have passed was withheld, and zxids must not fall.
+      long czxid = node.identity().czxid();
+      return change(czxid > sinceZxid ? czxid : version, EventType.CREATED, path, node);
     }
     if (sinceZxid > 0 && node.identity().czxid() > sinceZxid) {
       // This is another node than the one that the client has watched.
