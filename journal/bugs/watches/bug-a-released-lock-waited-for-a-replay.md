@@ -16,6 +16,8 @@ Three things had to wait all the same.
 - **A read that sets a watch** is not batched behind the write. The replay reads the shared feed only for watches that are held, and would have missed that one's change.
 - **A refusal by the gate** takes its zxid from the cursor, which is past the replay. It is given only afterwards, as before.
 
+**The result.** On real processes a listener read a replay of 60,000 events at 3,000 a second, and deleted its lock after 2 s. In one run the lock was seen gone 0.4 s later. The reply came after 18 s, behind all those events and in order.
+
 **The cost.** A replay pauses for each such commit. A write whose connection breaks meanwhile has now taken effect, which `CONNECTIONLOSS` allows. A plain write tests one more field of its watcher, and only if it is batched with a watch.
 
 ## What stays
