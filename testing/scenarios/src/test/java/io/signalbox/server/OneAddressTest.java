@@ -3,6 +3,7 @@ package io.signalbox.server;
 import static io.signalbox.server.Client.exists;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.signalbox.fakes.KnownBug;
 import io.signalbox.protocol.ErrorCode;
@@ -11,28 +12,52 @@ import io.signalbox.server.config.MemoryShares;
 import io.signalbox.server.config.ServerSettings;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the clients of one address can take of a server. */
 class OneAddressTest extends WithOperator {
-  @Test
-  @ExpectedToFail(
-      value = "The memory for watches is shared by session, and not by address.",
-      withExceptions = KnownBug.class)
-  void itsManySessionsLeaveRoomForAnothersWatches() {
-    ServerSettings usual = ServerSettings.DEFAULTS;
-    ClientLimits small = usual.limits().withMemory(new MemoryShares(64 << 20, 64 << 10, 64 << 20));
-    rig = new Rig(1, 1, usual.with(usual.secrets(), small, usual.audit()));
-    for (int i = 0; i < 500; i++) {
-      Client greedy = clientAt("10.0.0.1");
-      greedy.connect(0);
-      greedy.call(exists("/" + i, true));
-    }
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsManySessionsLeaveRoomForAnothersWatches(boolean areAbandoned) {
+    startWithLittleRoom();
+    flood(areAbandoned);
     Client modest = clientAt("10.0.0.2");
     modest.connect(0);
 
     var outcomes = modest.outcomes(Client.times(5, i -> exists("/lock-" + i, true)));
-    KnownBug.showsIn(() -> assertThat(outcomes).containsOnly(ErrorCode.NO_NODE));
+    assertThat(outcomes).containsOnly(ErrorCode.NO_NODE);
+  }
+
+  @Test
+  void theRoomThatTheyHadComesBackWhenTheyExpire() {
+    startWithLittleRoom();
+    long admitted = flood(true);
+    rig.runFor(ofSeconds(60));
+
+    assertThat(admitted).isLessThan(250);
+    assertThat(flood(true)).isCloseTo(admitted, withinPercentage(10));
+  }
+
+  private void startWithLittleRoom() {
+    ServerSettings usual = ServerSettings.DEFAULTS;
+    ClientLimits small = usual.limits().withMemory(new MemoryShares(64 << 20, 64 << 10, 64 << 20));
+    rig = new Rig(1, 1, usual.with(usual.secrets(), small, usual.audit()));
+  }
+
+  /** Tells how many of its sessions got their watch. */
+  private long flood(boolean areAbandoned) {
+    long admitted = 0;
+    for (int i = 0; i < 500; i++) {
+      Client greedy = clientAt("10.0.0.1");
+      greedy.connect(0);
+      admitted += greedy.call(exists("/" + i, true)).error() == ErrorCode.NO_NODE ? 1 : 0;
+      if (areAbandoned) {
+        greedy.cut();
+      }
+    }
+    return admitted;
   }
 
   @Test

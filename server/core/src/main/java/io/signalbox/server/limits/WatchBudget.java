@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -20,6 +21,9 @@ import java.util.stream.IntStream;
  * <p>The few watches that any session may have are counted apart once they are abandoned, or a
  * flood of sessions would leave no room for those that are being served. While they take half the
  * capacity, connections that come meanwhile can keep their sessions' watches, but add none.
+ *
+ * <p>A session that is refused its first few watches, for either reason, gets them from an {@link
+ * AddressReserve}. So no number of sessions at one address keeps another from waiting for a lock.
  *
  * <p>A share also counts what the store keeps in case the session's events have not arrived. Such
  * logs are counted by size, in powers of two, and none gives way to a larger one. So a greedy
@@ -46,6 +50,9 @@ public final class WatchBudget {
   /** That is divided by this while the store has lately been full. */
   private static final int SHORTAGE_DIVISOR = 8;
 
+  private static final int RESERVE_DIVISOR = 16;
+  private static final int MIN_RESERVE_BYTES = 64 << 10;
+
   /** In place of a share's charge, once it has been released or taken over. */
   private static final long SUPERSEDED = -1;
 
@@ -63,6 +70,7 @@ public final class WatchBudget {
   private final Map<Long, Share> bySession = new ConcurrentHashMap<>();
   private final Map<Long, Remnant> remnants = new ConcurrentHashMap<>();
   private final AtomicLong remnantBytes = new AtomicLong();
+  private final AddressReserve reserve;
   private final Counter refused;
 
   /** A small share that a session's connection of this epoch has left in the store. */
@@ -71,6 +79,7 @@ public final class WatchBudget {
   WatchBudget(long capacityBytes, StoreAlarm alarm, MeterRegistry meters) {
     this.capacityBytes = capacityBytes;
     this.alarm = alarm;
+    this.reserve = new AddressReserve(Math.max(MIN_RESERVE_BYTES, capacityBytes / RESERVE_DIVISOR));
     this.refused = meters.counter("signalbox.watches.refused");
     Gauge.builder("signalbox.watches.memory.used", () -> (double) countedBytes() / capacityBytes)
         .description("The fraction of this server's memory for watches that is in use")
@@ -81,8 +90,8 @@ public final class WatchBudget {
    * The part of one connection's session, which belongs to its loop. It takes over the charge of
    * any earlier connection to this server, so that a session that comes back does not pay twice.
    */
-  public Share newShare(long session, long epoch) {
-    Share share = new Share(session, epoch);
+  public Share newShare(long session, long epoch, Supplier<String> address) {
+    Share share = new Share(session, epoch, address);
     Share latest =
         bySession.merge(
             session,
@@ -106,6 +115,7 @@ public final class WatchBudget {
   public final class Share {
     private final long session;
     private final long epoch;
+    private final Supplier<String> address;
     private final AtomicLong charged = new AtomicLong();
     private final AtomicLong bytesAbandoned = new AtomicLong();
     private final boolean cameInFlood = isFlooded();
@@ -121,7 +131,8 @@ public final class WatchBudget {
 
     private long keptBytes;
 
-    private Share(long session, long epoch) {
+    private Share(long session, long epoch, Supplier<String> address) {
+      this.address = address;
       this.session = session;
       this.epoch = epoch;
     }
@@ -138,9 +149,8 @@ public final class WatchBudget {
       long added = Math.max(1, watches - spent - watchesBeforeFull);
       long wanted = weigh(watches, pathChars);
       boolean fits =
-          (isFair(wanted) || fitsBesideAbandoned(wanted))
-              && (!isFull || weigh(added, added * newPathChars) <= MAX_SMALL_BYTES)
-              && !(cameInFlood && isFlooded());
+          (!isFull || weigh(added, added * newPathChars) <= MAX_SMALL_BYTES)
+              && (fitsInPool(wanted) || borrows(wanted));
       watchesBeforeFull = fits && !isFull ? watches : watchesBeforeFull;
       refused.increment(fits ? 0 : 1);
       return fits;
@@ -152,7 +162,11 @@ public final class WatchBudget {
      */
     public boolean mayRestore(long watches, long pathChars) {
       long wanted = weigh(watches, pathChars);
-      boolean fits = wanted <= inheritedBytes || isFair(wanted) || leavesRoomForModestOnes(wanted);
+      boolean fits =
+          wanted <= inheritedBytes
+              || isFair(wanted)
+              || leavesRoomForModestOnes(wanted)
+              || borrows(wanted);
       watchesBeforeFull = watches;
       refused.increment(fits ? 0 : 1);
       return fits;
@@ -217,14 +231,18 @@ public final class WatchBudget {
     /** Releases a small share, and counts it apart until the task that it returns is run. */
     public Optional<Runnable> abandon() {
       Remnant remnant = new Remnant(epoch, charged.get());
-      release();
       if (remnant.bytes <= 0) {
+        release();
         return Optional.empty();
       }
       Remnant earlier = remnants.put(session, remnant);
+      release();
       remnantBytes.addAndGet(remnant.bytes - (earlier == null ? 0 : earlier.bytes));
       return Optional.of(
-          () -> remnantBytes.addAndGet(remnants.remove(session, remnant) ? -remnant.bytes : 0));
+          () -> {
+            remnantBytes.addAndGet(remnants.remove(session, remnant) ? -remnant.bytes : 0);
+            endLoanIfGone();
+          });
     }
 
     /** For good. */
@@ -233,6 +251,24 @@ public final class WatchBudget {
       closedBytes.addAndGet(-bytesAtClose);
       usedBytes.addAndGet(-Math.max(0, charged.getAndSet(SUPERSEDED)));
       bySession.remove(session, this);
+      endLoanIfGone();
+    }
+
+    private boolean fitsInPool(long wanted) {
+      return (isFair(wanted) || fitsBesideAbandoned(wanted)) && !(cameInFlood && isFlooded());
+    }
+
+    private boolean borrows(long wanted) {
+      return wanted <= MAX_SMALL_BYTES
+          && charged.get() != SUPERSEDED
+          && reserve.lend(session, address.get(), wanted);
+    }
+
+    /** A loan lasts while anything is counted for its session, so no reconnect sheds it. */
+    private void endLoanIfGone() {
+      if (!reserve.isEmpty() && !bySession.containsKey(session) && !remnants.containsKey(session)) {
+        reserve.takeBack(session);
+      }
     }
 
     private void charge(long now) {

@@ -59,6 +59,11 @@ record WatchingClient(Session session, Connection connection, Lease lease) imple
   }
 
   @Override
+  public String address() {
+    return connection.credentials().address();
+  }
+
+  @Override
   public boolean maySee(Change change) {
     return connection.serving.isVisible(change, connection.credentials());
   }

@@ -20,6 +20,9 @@ public interface WatchClient extends ClientView {
 
   boolean isOpen();
 
+  /** Its host's, without a port. */
+  String address();
+
   /** Whether none of its calls is being served. */
   boolean isIdle();
 

@@ -95,7 +95,7 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
     this.feedReader = feedReader;
     this.client = client;
     this.identity = identity;
-    this.share = budget.newShare(fence.session(), fence.epoch());
+    this.share = budget.newShare(fence.session(), fence.epoch(), client::address);
     Duration timeout = Duration.ofNanos(identity.timeoutNanos());
     this.abandoned = new AbandonedWatches(context, fence.session(), fence.epoch(), timeout, share);
     this.watches = new SessionWatches(this);
