@@ -36,8 +36,12 @@ The checker allows one thing more under limits: `OPERATIONTIMEOUT`, for a call w
 |---|---|---|
 | 600 plain | 0 | |
 | 200 with pile-ups | 1 | A cleanup was 58 ms late, at syncs of 400 to 476 ms while the store grew. It met none of the faults above, and is open. |
+| 100 with slow owners, 100 with Keeper's clients and readers, 40 moves | 0 | |
+| 40 promotions | 1 | [Lost events](../../bugs/recovery/bug-a-move-after-a-cold-start-loses-shared-events.md), which the old checker would have seen too. |
 | 500 with all four | 2 | The simulated operator removed two nodes at once, and then ignored the store's request for another. It now adds one after a minute. The other is the next row's. |
 | 185 without combined nodes | 1 | A listener that reconnects, and stays behind, is not served until its replay ends. That is a [known issue](../../bugs/watches/bug-a-listener-that-was-behind-was-never-served.md), with a test. |
 | 300 of the same | 0 | The listener now falls behind only once its connection has served it. Take that out when the issue is fixed. |
+
+**The slow listener has yet to show what it can catch.** With the rule taken out that events must not have two turns in a row, 24 seeds still passed. That rule is only one part of the fix for the starved listener, and we did not run the release's servers under it.
 
 **Tests.** `ServiceTest` has a spoiled record for each budget and for the time-out.

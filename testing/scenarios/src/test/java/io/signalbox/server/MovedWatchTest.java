@@ -11,6 +11,7 @@ import io.signalbox.data.snapshot.BackupReader;
 import io.signalbox.data.snapshot.BackupWriter;
 import io.signalbox.data.snapshot.Inventory;
 import io.signalbox.data.snapshot.WatchScan;
+import io.signalbox.fakes.KnownBug;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.WatchRows;
 import java.io.ByteArrayInputStream;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** To a session's watches, a planned move is like any reconnect. */
 class MovedWatchTest {
@@ -327,6 +329,44 @@ class MovedWatchTest {
     move();
 
     assertThat(resumed().connect(1)).isEqualTo(!hasSeenIt);
+  }
+
+  @Test
+  void aListenerThatIsAwayForLongKeepsItsSharedEvents() {
+    assertThat(eventsAfterALongAbsence(false)).containsExactly("CREATED /a", "DELETED /a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its heartbeat holds the limit of its history, in place of what it has received",
+      withExceptions = KnownBug.class)
+  void evenIfItWasAwaySinceAColdStart() {
+    List<String> events = eventsAfterALongAbsence(true);
+
+    KnownBug.showsIn(() -> assertThat(events).containsExactly("CREATED /a", "DELETED /a"));
+  }
+
+  private List<String> eventsAfterALongAbsence(boolean hadColdStart) {
+    for (int i = 0; i < 9; i++) {
+      old.connect(0).must(Client.addWatch("/a", true));
+    }
+    owner.must(Client.addWatch("/a", true));
+    owner.stopReading();
+    old.connect(0).must(create("/a", PERSISTENT), Client.delete("/a"));
+    killServers(old);
+    old.runFor(Duration.ofSeconds(1));
+    if (hadColdStart) {
+      long kept = regions.far().look(ReadView::version);
+      Regions.write(regions.far(), List.of(new Restart(kept).sign(0)));
+    }
+    move();
+
+    Client deaf = resumed();
+    deaf.connect(0);
+    deaf.stopReading();
+    deaf.send(deaf.setPersistentWatches(List.of(), List.of("/a")));
+    rig.runFor(Duration.ofSeconds(100));
+    return eventsOfRecursive("/a");
   }
 
   void move() {
