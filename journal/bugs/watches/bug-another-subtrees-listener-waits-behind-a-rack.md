@@ -2,7 +2,7 @@
 
 2027-01-10 · current
 
-**It is open, and no fix has been tried.** A model found it while [combining the limits](../../experiments/combining-the-limits.md), which has the steps.
+**Who found it.** A model, while [combining the limits](../../experiments/combining-the-limits.md), which has the steps.
 
 **How it shows.** 5,000 sessions listen to a rack that is lost. The bystanders have a recursive watch elsewhere, with 170 events a second, and make seven calls a second. No session was lost, and no event was wrong. These are the slowest calls, in seconds.
 
@@ -16,6 +16,9 @@
 **The cause,** by reading. Some sixty waiting events put a session in the `BacklogLine`, where it takes equal turns with thousands that are 60,000 behind. A reply takes a turn of its own.
 A round takes a second or more, above all while the line rests, and brings the session over sixty new events. So it stays in the line, and has about one step answered in a round. A lock that it releases stays for as long.
 
-**A fix to try.** Serve first, and without rests, those whose whole backlog fits in one slice.
+**The fix.** The line has a second queue, which never rests, for those who have had under 256 kB since they last caught up. A session's backlog would not tell, since a crowd's replays read theirs a little at a time.
+The first queue now also rests when it has just run empty, or a crowd whose links are full escapes the rests.
 
-**The test.** There is none yet.
+**The cost.** A crowd gets its first 2,000 events each at full speed. A bystander that needs more than that at once joins the crowd.
+
+**The test** is `TakingTurnsTest.aListenerOfAnotherSubtreeDoesNotWaitForThatCrowdsTurns`.

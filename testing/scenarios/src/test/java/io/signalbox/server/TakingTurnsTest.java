@@ -92,6 +92,31 @@ class TakingTurnsTest {
     assertThat(rig.now().minus(sent).compareTo(ofMillis(200)) > 0).isEqualTo(stalled > 0);
   }
 
+  @Test
+  void aListenerOfAnotherSubtreeDoesNotWaitForThatCrowdsTurns() {
+    writer.must(create("/rack", PERSISTENT), create("/other", PERSISTENT));
+    List<Client> crowd = IntStream.range(0, 100).mapToObj(_ -> rig.connect(0)).toList();
+    crowd.forEach(client -> client.must(addWatch("/rack", true)));
+    for (Client late : crowd.subList(0, 5)) {
+      late.must(create("/owner-" + late.session, EPHEMERAL));
+      late.pinging = false;
+    }
+    Client other = rig.connect(0);
+    other.must(addWatch("/other", true));
+    rig.runFor(ofSeconds(6));
+    for (int part = 0; part < 3; part++) {
+      int first = 1000 * part;
+      writer.must(multi(times(1000, i -> create("/rack" + path(first + i, 600), PERSISTENT))));
+    }
+    rig.await(() -> crowd.getLast().frames.size() > 600);
+    int before = crowd.getLast().frames.size();
+
+    other.must(multi(times(200, i -> create("/other" + path(i, 600), PERSISTENT))));
+
+    assertThat(other.events()).hasSize(200);
+    assertThat(crowd.getLast().frames.size() - before).isLessThan(100);
+  }
+
   /** Looking at each change for each of them would take a real loop longer than they wait. */
   @Test
   void aBacklogThatAnAclHidesIsPassedOverAtOnce() {

@@ -65,6 +65,9 @@ public final class ResumingWatcher extends Watcher {
     }
     var effects = resume.accept(input, context.loop().nowNanos(), context.tail().watermark());
     effects.forEach(this::perform);
+    if (!isResuming()) {
+      leaveReplays();
+    }
     return effects;
   }
 
@@ -126,6 +129,9 @@ public final class ResumingWatcher extends Watcher {
           }
           apply(new Input.LogPage(asked.after(), page));
         };
+    if (watches.hasHadPersistent() && client.isOpen()) {
+      asked.log().limitPagesTo(joinReplays());
+    }
     asked.log().readOn(client.cursor(), client::isOpen, page::add, done);
   }
 

@@ -5,7 +5,9 @@ import io.signalbox.runtime.Loop;
 import io.signalbox.server.flow.Accounts;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +18,19 @@ import org.jspecify.annotations.Nullable;
  * <p>If some of a crowd cannot take their turns, since their pings are late, the events are
  * swamping their machines or the network. That would soon cost them their sessions, so the line
  * then rests for most of the time.
+ *
+ * <p>Those who have only just fallen behind have a queue of their own, which never rests. So a
+ * session that needs a slice or two does not wait for thousands that need minutes.
  */
 final class BacklogLine {
   /** What a session may be told without a turn, and the least slice: some sixty events. */
   static final int FEW_BYTES = 8 << 10;
+
+  /** No other session shares such a change, or the watches that it has worked out. */
+  private static final int REPLAYED_CHANGE_BYTES = 256;
+
+  /** More than a few, or a page would go without a turn, whatever its link holds. */
+  private static final int LEAST_REPLAYED_CHANGES = 128;
 
   /** Well under what a link takes before it ceases to be writable. */
   private static final int MAX_SLICE_BYTES = 96 << 10;
@@ -35,6 +46,9 @@ final class BacklogLine {
 
   private static final long MAX_TASK_BYTES = 8 << 20;
 
+  /** A session has only just fallen behind until its slices come to so much. */
+  private static final long NEWCOMERS_BYTES = 256 << 10;
+
   /** Fewer swamp nothing that they share. */
   private static final int MIN_CROWD = 64;
 
@@ -48,13 +62,15 @@ final class BacklogLine {
 
   private final Loop loop;
   private final long roundBytes;
-  private final Queue<Place> waiting = new ArrayDeque<>();
-  private final Runnable giveTurns = this::giveTurns;
+  private final Turns newcomers = new Turns(false);
+  private final Turns others = new Turns(true);
+
+  /** Those that are reading what their persistent watches have missed. */
+  private final Set<Watcher> replaying = new HashSet<>();
+
   private int places;
   private int stalled;
   private long swampedUntilNanos;
-  private boolean isScheduled;
-  private long yieldedNanos;
 
   BacklogLine(Loop loop, Accounts accounts) {
     this.loop = loop;
@@ -65,31 +81,61 @@ final class BacklogLine {
 
   /** What each of those who are behind may have on its way. */
   long shareBytes() {
-    return Math.max(FEW_BYTES, roundBytes / Math.max(1, places));
+    return Math.max(FEW_BYTES, roundBytes / Math.max(1, Math.max(places, replaying.size())));
   }
 
-  private void schedule(long restNanos) {
-    isScheduled = true;
-    yieldedNanos = loop.nowNanos() + restNanos;
-    if (restNanos > 0) {
-      loop.schedule(Duration.ofNanos(restNanos), giveTurns);
-    } else {
-      loop.executeNextTurn(giveTurns);
-    }
+  /** It counts as behind between its pages too, and may have so many changes in each. */
+  long joinReplays(Watcher watcher) {
+    replaying.add(watcher);
+    return Math.max(LEAST_REPLAYED_CHANGES, shareBytes() / REPLAYED_CHANGE_BYTES);
   }
 
-  private void giveTurns() {
-    long othersBytes = (loop.nowNanos() - yieldedNanos) / NANOS_A_BYTE;
-    long maxBytes = Math.clamp(othersBytes, MIN_TASK_BYTES, MAX_TASK_BYTES);
-    long bytes = 0;
-    while (bytes < maxBytes && waiting.poll() instanceof Place place) {
-      int share = (int) Math.min(shareBytes(), Link.MAX_UNSENT_BYTES);
-      bytes += Math.min(share, MAX_SLICE_BYTES);
-      place.takeTurn(share);
+  void leaveReplays(Watcher watcher) {
+    replaying.remove(watcher);
+  }
+
+  private final class Turns {
+    private final boolean mayRest;
+    private final Queue<Place> waiting = new ArrayDeque<>();
+    private final Runnable giveTurns = this::giveTurns;
+    private boolean isScheduled;
+    private long yieldedNanos;
+
+    Turns(boolean mayRest) {
+      this.mayRest = mayRest;
     }
-    isScheduled = false;
-    if (!waiting.isEmpty()) {
-      schedule(isSwamped() ? RESTS_A_TASK * bytes * NANOS_A_BYTE : 0);
+
+    void add(Place place) {
+      waiting.add(place);
+      if (!isScheduled) {
+        schedule(0);
+      }
+    }
+
+    private void schedule(long restNanos) {
+      isScheduled = true;
+      yieldedNanos = loop.nowNanos() + restNanos;
+      if (restNanos > 0) {
+        loop.schedule(Duration.ofNanos(restNanos), giveTurns);
+      } else {
+        loop.executeNextTurn(giveTurns);
+      }
+    }
+
+    private void giveTurns() {
+      long othersBytes = (loop.nowNanos() - yieldedNanos) / NANOS_A_BYTE;
+      long maxBytes = Math.clamp(othersBytes, MIN_TASK_BYTES, MAX_TASK_BYTES);
+      long bytes = 0;
+      while (bytes < maxBytes && waiting.poll() instanceof Place place) {
+        int share = (int) Math.min(shareBytes(), Link.MAX_UNSENT_BYTES);
+        bytes += Math.min(share, MAX_SLICE_BYTES);
+        place.takeTurn(share);
+      }
+      isScheduled = false;
+      long restNanos = mayRest && isSwamped() ? RESTS_A_TASK * bytes * NANOS_A_BYTE : 0;
+      if (!waiting.isEmpty() || restNanos > 0) {
+        schedule(restNanos);
+      }
     }
   }
 
@@ -116,8 +162,12 @@ final class BacklogLine {
     private boolean isLimited;
     private boolean hasLeft;
 
-    Place(WatchClient client) {
+    /** All its slices since it last had nothing to catch up with. */
+    long slicedBytes;
+
+    Place(WatchClient client, long slicedBytes) {
       this.client = client;
+      this.slicedBytes = slicedBytes;
       places++;
     }
 
@@ -125,10 +175,7 @@ final class BacklogLine {
     void awaitTurn() {
       if (!isWaiting) {
         isWaiting = true;
-        waiting.add(this);
-        if (!isScheduled) {
-          schedule(0);
-        }
+        (slicedBytes < NEWCOMERS_BYTES ? newcomers : others).add(this);
       }
     }
 
@@ -161,6 +208,7 @@ final class BacklogLine {
     int takeSlice() {
       int bytes = sliceBytes;
       sliceBytes = 0;
+      slicedBytes += bytes;
       return bytes;
     }
 

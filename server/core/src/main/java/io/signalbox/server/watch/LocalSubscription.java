@@ -34,6 +34,8 @@ public final class LocalSubscription {
     EXAMINED
   }
 
+  private static final int BUSY_CHANGES = 1000;
+
   final Watcher watcher;
   public final Watch watch;
 
@@ -49,6 +51,9 @@ public final class LocalSubscription {
   SharedChanges.@Nullable Log log;
 
   long position;
+
+  /** Its changes in the shared feed, of which half are forgotten at each fold. */
+  private char sharedCount;
 
   private byte state;
   long armedAt;
@@ -123,6 +128,17 @@ public final class LocalSubscription {
 
   public boolean isListening() {
     return isListening;
+  }
+
+  void countShared(int changes) {
+    sharedCount = (char) Math.min(Character.MAX_VALUE, sharedCount + changes);
+  }
+
+  /** For a fold: whether it has lately had enough shared changes to fill packs by itself. */
+  boolean takeWasBusy() {
+    boolean wasBusy = sharedCount >= BUSY_CHANGES;
+    sharedCount = (char) (sharedCount / 2);
+    return wasBusy && watch.isPersistent() && is(State.ARMED);
   }
 
   void leaveLog() {

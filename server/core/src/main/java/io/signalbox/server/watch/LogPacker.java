@@ -2,6 +2,7 @@ package io.signalbox.server.watch;
 
 import static java.util.Objects.requireNonNull;
 
+import io.signalbox.runtime.Loop;
 import io.signalbox.server.schema.Tables;
 import io.signalbox.server.schema.events.Change;
 import io.signalbox.server.schema.events.LogPack;
@@ -10,6 +11,7 @@ import io.signalbox.server.schema.events.LongAcls;
 import io.signalbox.server.schema.events.WatchTables;
 import io.signalbox.server.schema.keys.Watch;
 import io.signalbox.server.schema.nodes.Acls;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>When its {@link Retention} says so, a stretch is <i>folded</i>: the events of the persistent
  * watches, from the log and from the shared feed, become packs that stand in for both. So does a
- * stretch that a long replay has yet to send, unless that would lose anything.
+ * stretch that a long replay has yet to send, unless that would lose anything. Where only busy
+ * watches have events, a fold takes the {@link SharedPacks} as they are.
  */
 final class LogPacker {
   /** A handful of entries is not worth a commit. */
@@ -40,6 +43,8 @@ final class LogPacker {
 
   private static final int MAX_COMMIT_PACKS = 512;
 
+  private static final Duration STUCK_READ = Duration.ofSeconds(2);
+
   private enum Kind {
     PACK,
     FOLD,
@@ -49,6 +54,7 @@ final class LogPacker {
   private final Watcher watcher;
   private final Retention retention;
   private final long session;
+  private final RestoringTurn turn;
   private LogPosition packed = new LogPosition.EndOf(0);
   private @Nullable Job job;
 
@@ -56,6 +62,7 @@ final class LogPacker {
     this.watcher = watcher;
     this.retention = retention;
     this.session = watcher.identity.session();
+    this.turn = new RestoringTurn(watcher.context);
   }
 
   /** Takes up whatever is due. A fold waits for nothing else. */
@@ -75,8 +82,14 @@ final class LogPacker {
       }
     }
     if (job != null) {
-      job.fill();
+      job.awaitTurn();
     }
+  }
+
+  /** Gives up what it is doing. */
+  void stop() {
+    job = null;
+    turn.end();
   }
 
   /** Whether it is still at one stretch, though a replay holds back so much that another is due. */
@@ -100,6 +113,17 @@ final class LogPacker {
     private final LogReader reader = new LogReader(watcher.context, session);
     private final NavigableSet<Change> read = new TreeSet<>();
     private final List<LogPack> sealed = new ArrayList<>();
+    private final long lastZxid;
+    private final long begunNanos = watcher.context.loop().nowNanos();
+
+    /** The watches whose changes come from {@link SharedPacks}, and have come through this zxid. */
+    private final Set<Watch> busy = new LinkedHashSet<>();
+
+    private long busyThrough = Long.MAX_VALUE;
+
+    /** Their next run, while it is unknown whether the session has other events amid it. */
+    private SharedPacks.@Nullable Run run;
+
     private List<Change> pack = new ArrayList<>();
     private int plainBytes;
     private int sealedBytes;
@@ -109,7 +133,7 @@ final class LogPacker {
       this.kind = kind;
       this.folds = kind != Kind.PACK;
       this.throughZxid = throughZxid;
-      long lastZxid = kind == Kind.FOLD ? retention.lastToFold() : throughZxid;
+      this.lastZxid = kind == Kind.FOLD ? retention.lastToFold() : throughZxid;
       reader.addLog(after, lastZxid, after.zxid());
       if (kind == Kind.FOLD_UNSENT) {
         reader.checkSharedAfter(watcher.client.received());
@@ -118,14 +142,25 @@ final class LogPacker {
         Set<Watch> owed = new LinkedHashSet<>();
         watcher.watches.all().stream()
             .filter(it -> kind == Kind.FOLD_UNSENT || it.toldZxid() > after.zxid())
-            .forEach(it -> owed.add(it.watch));
-        reader.addShared(
-            owed, it -> owed.contains(it) ? after.zxid() : Long.MAX_VALUE, after.zxid(), lastZxid);
+            .forEach(it -> (kind == Kind.FOLD && it.takeWasBusy() ? busy : owed).add(it.watch));
+        reader.addShared(owed, after.zxid(), lastZxid);
+        noteBusyThrough(busy.isEmpty() ? lastZxid : after.zxid());
       }
+    }
+
+    private void noteBusyThrough(long zxid) {
+      busyThrough = zxid < lastZxid ? zxid : Long.MAX_VALUE;
     }
 
     private boolean isWanted() {
       return job == this && watcher.client.isOpen();
+    }
+
+    private void awaitTurn() {
+      if (isWanted()) {
+        long rows = kind == Kind.FOLD_UNSENT ? Long.MAX_VALUE : retention.loggedEvents();
+        turn.awaitToPack(rows, begunNanos, this::fill);
+      }
     }
 
     private void fill() {
@@ -135,28 +170,106 @@ final class LogPacker {
       if (reader.overtakenThrough() > 0) {
         // A replay finds out for itself what has overtaken it, and whether that has lost anything.
         retention.noteFolded(kind == Kind.FOLD_UNSENT ? 0 : reader.overtakenThrough());
-        job = null;
+        stop();
         begin();
         return;
       }
-      while (!read.isEmpty() && reader.hasRead(read.first())) {
+      while (!read.isEmpty()
+          && reader.hasRead(read.first())
+          && read.first().zxid() <= busyThrough) {
         int bytes = LogPack.plainBytes(read.first());
-        if (plainBytes + bytes > LogPack.MAX_BYTES) {
-          if (!seal()) {
-            return;
-          } else if (sealed.size() == MAX_COMMIT_PACKS || sealedBytes >= MAX_COMMIT_BYTES) {
-            offer();
-            return;
-          }
+        if (plainBytes + bytes > LogPack.MAX_BYTES && (!seal() || offersIfFull())) {
+          return;
         }
         plainBytes += bytes;
         pack.add(read.removeFirst());
       }
-      if (!reader.isFinished()) {
-        reader.readOn(watcher.context.tail().watermark(), this::isWanted, this::take, this::fill);
+      if (run instanceof SharedPacks.Run next) {
+        fillWith(next);
+      } else if (busyThrough < lastZxid && reader.hasRead(new LogPosition.EndOf(busyThrough))) {
+        Runnable goOn = afterReading();
+        watcher.feedReader.packs.runAfter(
+            busy,
+            busyThrough,
+            session,
+            next -> {
+              run = next;
+              goOn.run();
+            });
+      } else if (!reader.isFinished()) {
+        readOn();
       } else if (seal()) {
         offer();
       }
+    }
+
+    private void readOn() {
+      long version = watcher.context.tail().watermark();
+      reader.readOn(version, this::isWanted, this::take, afterReading());
+    }
+
+    /** A read that is stuck, on a part of the store that is out, must not keep others waiting. */
+    private Runnable afterReading() {
+      Loop.Timer stuck =
+          watcher
+              .context
+              .loop()
+              .schedule(
+                  STUCK_READ,
+                  () -> {
+                    if (job == this) {
+                      turn.end();
+                    }
+                  });
+      return () -> {
+        stuck.cancel();
+        if (turn.isHeld()) {
+          fill();
+        } else {
+          awaitTurn();
+        }
+      };
+    }
+
+    private void fillWith(SharedPacks.Run next) {
+      long afterZxid = busyThrough;
+      boolean fitsAsItIs =
+          next.isWhole()
+              && next.afterZxid() == afterZxid
+              && next.throughZxid() <= lastZxid
+              && (read.isEmpty() || read.first().zxid() > next.throughZxid())
+              && next.samples().stream().allMatch(watcher.client::maySee);
+      if (fitsAsItIs && !reader.hasRead(new LogPosition.EndOf(next.throughZxid()))) {
+        readOn();
+        return;
+      }
+      run = null;
+      noteBusyThrough(next.isWhole() ? next.throughZxid() : lastZxid);
+      if (!next.isWhole()) {
+        reader.addShared(busy, afterZxid, lastZxid);
+      } else if (!fitsAsItIs) {
+        next.packs().stream()
+            .flatMap(it -> it.changes().stream())
+            .filter(it -> it.zxid() > afterZxid && it.zxid() <= lastZxid)
+            .forEach(this::take);
+      } else if (!next.packs().isEmpty()) {
+        if (!seal()) {
+          return;
+        }
+        next.packs().forEach(this::add);
+        if (!hasRoom() || offersIfFull()) {
+          return;
+        }
+      }
+      fill();
+    }
+
+    private boolean offersIfFull() {
+      boolean isFull = sealed.size() >= MAX_COMMIT_PACKS || sealedBytes >= MAX_COMMIT_BYTES;
+      if (isFull) {
+        offer();
+      }
+      return isFull;
     }
 
     private void take(Change change) {
@@ -179,8 +292,9 @@ final class LogPacker {
         boolean isPersistent = local.watch.isPersistent();
         if (isPersistent && LogReader.hasItsAcl(change)) {
           read.add(change);
-        } else if (isPersistent || local.mayBeHeldAt(watcher.identity.lastZxidSeen())) {
-          job = job == this ? null : job;
+        } else if (job == this
+            && (isPersistent || local.mayBeHeldAt(watcher.identity.lastZxidSeen()))) {
+          stop();
         }
       }
     }
@@ -192,23 +306,32 @@ final class LogPacker {
       }
       long unpackedBytes = pack.stream().mapToLong(WatchTables::loggedBytes).sum();
       if (folds || !sealed.isEmpty() || (pack.size() > 1 && unpackedBytes >= MIN_PACKED_BYTES)) {
-        sealed.add(LogPack.of(pack));
-        sealedBytes += sealed.getLast().storedBytes();
+        add(LogPack.of(pack));
       } else {
         noteStored(pack.getLast(), unpackedBytes);
       }
       pack = new ArrayList<>();
       plainBytes = 0;
+      return hasRoom();
+    }
+
+    private void add(LogPack row) {
+      sealed.add(row);
+      sealedBytes += row.storedBytes();
+    }
+
+    private boolean hasRoom() {
       if (folds
           && !(kind == Kind.FOLD
               ? retention.mayFoldOn(sealedBytes)
               : retention.mayFoldUnsent(sealedBytes))) {
-        job = null;
+        stop();
       }
       return job == this;
     }
 
     private void offer() {
+      turn.end();
       if (folds || !sealed.isEmpty()) {
         isReady = true;
         watcher.context.loop().execute(watcher::noteChores);
@@ -256,7 +379,7 @@ final class LogPacker {
     }
 
     private boolean isLastPack() {
-      return read.isEmpty() && reader.isFinished();
+      return read.isEmpty() && reader.isFinished() && busyThrough >= lastZxid;
     }
 
     private void noteStored(LogPosition last, long storedBytes) {
@@ -266,7 +389,7 @@ final class LogPacker {
 
     private void goOn() {
       if (!isLastPack()) {
-        fill();
+        awaitTurn();
         return;
       }
       if (folds) {

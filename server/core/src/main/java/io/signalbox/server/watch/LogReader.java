@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -36,6 +37,9 @@ public final class LogReader {
 
   /** To look into one history costs about as much as to read so many rows of the shared feed. */
   private static final int FEED_ROWS_A_HISTORY = 2;
+
+  /** More than the changes of any page. */
+  private static final int ANY_PAGE = 1 << 20;
 
   /** Reads at most so many rows. It may miss, and changes nothing. */
   private interface Pager {
@@ -60,6 +64,7 @@ public final class LogReader {
    */
   private @Nullable LogPosition underWay;
 
+  private int mostChanges = ANY_PAGE;
   private long knownTrimmed;
   private long received = Long.MAX_VALUE;
   private long overtakenThrough;
@@ -102,7 +107,10 @@ public final class LogReader {
         through,
         (rows, view) -> {
           var log =
-              view.get(tables.watchTables().log(session, after, through, Math.min(rows, maxRows)));
+              view.get(
+                  tables
+                      .watchTables()
+                      .log(session, after, through, Math.min(rows, maxRows), mostChanges));
           Runnable rest = () -> addLog(log.changes().getLast(), through, trimmed, log.nextLimit());
           return unlessTrimmedPast(
               Math.max(trimmed, after.zxid()), page(log.changes(), log.hasMore(), rest), view);
@@ -155,7 +163,9 @@ public final class LogReader {
         (rows, view) -> {
           var packs =
               view.get(
-                  tables.unconfirmed().folded(session, after, trimmed, Math.min(rows, maxRows)));
+                  tables
+                      .unconfirmed()
+                      .folded(session, after, trimmed, Math.min(rows, maxRows), mostChanges));
           Runnable goOn =
               () -> {
                 noteFolded(packs.changes());
@@ -199,6 +209,12 @@ public final class LogReader {
     } else if (!watches.isEmpty()) {
       shared.addHistories(new LogPosition.EndOf(afterZxid));
     }
+  }
+
+  /** The same, if all of them are owed all that came after the zxid. */
+  void addShared(Set<Watch> watches, long afterZxid, long throughZxid) {
+    addShared(
+        watches, it -> watches.contains(it) ? afterZxid : Long.MAX_VALUE, afterZxid, throughZxid);
   }
 
   private final class Shared {
@@ -353,10 +369,15 @@ public final class LogReader {
     return foldedBytes;
   }
 
+  /** From now on a source gives at most so many changes at a time, even if that splits a pack. */
+  public void limitPagesTo(long changes) {
+    mostChanges = Math.clamp(changes, MIN_PAGE_ROWS, ANY_PAGE);
+  }
+
   /** Reads on in the sources that are furthest behind, at the version or a later one. */
   public void readOn(long version, BooleanSupplier wanted, Consumer<Change> found, Runnable done) {
     int items = pageSize.items();
-    int rows = Math.max(Math.min(MIN_PAGE_ROWS, items), items / sources.size());
+    int rows = Math.clamp(items / sources.size(), Math.min(MIN_PAGE_ROWS, items), mostChanges);
     List<Source> behind = new ArrayList<>(List.of(sources.remove()));
     underWay = behind.getFirst().after;
     while (!sources.isEmpty()

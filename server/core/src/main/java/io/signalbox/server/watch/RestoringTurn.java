@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One connection's turn in {@link Lane#RESTORING}. Sessions that have yet to restore their watches
- * have one share of that lane, those with over a page of them another, and replays a third.
+ * have one share of that lane, those with over a page of them another, replays a third, and the
+ * packing of logs a fourth.
  */
 public final class RestoringTurn {
   private final StoreContext context;
@@ -44,8 +45,32 @@ public final class RestoringTurn {
     }
   }
 
+  /**
+   * For a job that packs about so many rows. It goes on at once if there is room, and else the
+   * oldest first.
+   */
+  void awaitToPack(long rows, long begunNanos, Runnable start) {
+    end();
+    boolean[] waits = {false};
+    Runnable later =
+        () -> {
+          if (waits[0]) {
+            start.run();
+          }
+        };
+    if (await("packs", Math.clamp(rows, 1, pageRows()), begunNanos, later).isInShare()) {
+      start.run();
+    } else {
+      waits[0] = true;
+    }
+  }
+
   private Turn await(String share, int rows, Runnable start) {
-    turn = context.scheduler().await(Lane.RESTORING, share, 0, bytesOf(rows), _ -> start.run());
+    return await(share, rows, 0, start);
+  }
+
+  private Turn await(String share, int rows, long rank, Runnable start) {
+    turn = context.scheduler().await(Lane.RESTORING, share, rank, bytesOf(rows), _ -> start.run());
     return turn;
   }
 
@@ -54,6 +79,10 @@ public final class RestoringTurn {
     if (turn != null) {
       turn.resize(bytesOf(rows));
     }
+  }
+
+  boolean isHeld() {
+    return turn != null;
   }
 
   public void end() {

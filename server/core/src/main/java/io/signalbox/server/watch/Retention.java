@@ -365,6 +365,11 @@ public final class Retention {
     return olderBytes + packedBytes + foldBytes + storedBytesAfter(droppedThrough);
   }
 
+  /** At least as many as the events that have been sent, and are neither dropped nor folded. */
+  long loggedEvents() {
+    return (allEventBytes - unloggedBytes) / HEADER_BYTES;
+  }
+
   /** Of one-shot watches, as of the last round. */
   long savedEvents() {
     return savedEvents;

@@ -64,6 +64,9 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
   /** Null unless it has more than a few events to deliver that could go now. */
   private BacklogLine.@Nullable Place behind;
 
+  /** Of its last place, since a replay takes a new one for each page. */
+  private long slicedBytes;
+
   /** Whether events have had the idle session's last turn. */
   private boolean hasMovedCursor;
 
@@ -384,7 +387,7 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
     if (!watches.isPaused()) {
       leaveLine();
     } else if (behind == null) {
-      behind = feedReader.backlogs.new Place(client);
+      behind = feedReader.backlogs.new Place(client, isResuming() ? slicedBytes : 0);
     }
   }
 
@@ -397,8 +400,18 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
     return !watches.isPaused();
   }
 
+  /** It counts as replaying from now on, and may read so many changes at a time. */
+  protected final long joinReplays() {
+    return feedReader.backlogs.joinReplays(this);
+  }
+
+  protected final void leaveReplays() {
+    feedReader.backlogs.leaveReplays(this);
+  }
+
   private void leaveLine() {
     if (behind != null) {
+      slicedBytes = behind.slicedBytes;
       behind.leave();
       behind = null;
     }
@@ -661,6 +674,7 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
   /** The connection has ended. */
   public void close() {
     watches.close();
+    garbage.close();
     leaveLine();
     if (garbage.retention.hasSentOn()) {
       // Its events stay until the first round of its next connection.

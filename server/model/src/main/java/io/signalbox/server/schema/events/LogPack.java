@@ -100,17 +100,31 @@ public record LogPack(LogPosition first, LogPosition last, byte[] value) {
     return changesOf(row.value());
   }
 
+  /** At most so many of its changes, from after the position. */
+  static List<Change> decode(Row row, LogPosition after, int most) {
+    return changesOf(row.value(), after, most);
+  }
+
   private static List<Change> changesOf(byte[] pack) {
+    return changesOf(pack, new LogPosition.EndOf(Long.MIN_VALUE), Integer.MAX_VALUE);
+  }
+
+  private static List<Change> changesOf(byte[] pack, LogPosition after, int most) {
     boolean isCompressed = pack[0] == MARK;
     ByteBuffer stored = ByteBuffer.wrap(pack);
     ByteBuffer plain = isCompressed ? Zlib.expand(stored.position(1)) : stored;
     List<Change> changes = new ArrayList<>();
-    for (long base = 0; plain.hasRemaining(); ) {
+    for (long base = 0; plain.hasRemaining() && changes.size() < most; ) {
       long zxid = base + plain.getLong();
       int ordinal = plain.getInt();
-      byte[] value = new byte[plain.getInt()];
-      plain.get(value);
-      changes.add(WatchTables.decode(zxid, ordinal, "", value));
+      int length = plain.getInt();
+      if (new LogPosition.At(zxid, ordinal).compareTo(after) <= 0) {
+        plain.position(plain.position() + length);
+      } else {
+        byte[] value = new byte[length];
+        plain.get(value);
+        changes.add(WatchTables.decode(zxid, ordinal, "", value));
+      }
       base = isCompressed ? zxid : 0;
     }
     return changes;

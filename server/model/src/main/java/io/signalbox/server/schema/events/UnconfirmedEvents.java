@@ -109,11 +109,17 @@ public final class UnconfirmedEvents {
 
   /** The first of the folded events after one, up to and including a zxid. */
   public RangeRead<WatchTables.LogPage> folded(
-      long session, LogPosition after, long throughZxid, int limit) {
+      long session, LogPosition after, long throughZxid, int limit, int mostChanges) {
     return new RangeRead<>(
         Range.startingWith(begin(session)).after(key(begin(session), after)),
         limit,
-        rows -> WatchTables.expand(rows, LogPack::decode, after, throughZxid, limit));
+        rows ->
+            WatchTables.expand(
+                rows,
+                (row, most) -> LogPack.decode(row, after, most),
+                throughZxid,
+                limit,
+                mostChanges));
   }
 
   /** Drops the folded packs that end by the zxid. */

@@ -26,7 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -271,38 +271,51 @@ public final class WatchTables {
   public record LogPage(List<Change> changes, boolean hasMore, int nextLimit, long storedBytes) {}
 
   /** The first of a session's entries after one, up to and including a zxid. */
-  public RangeRead<LogPage> log(long session, LogPosition after, long throughZxid, int limit) {
+  public RangeRead<LogPage> log(
+      long session, LogPosition after, long throughZxid, int limit, int mostChanges) {
     // A pack with a later key may begin in time.
     Key begin = keyOf(Keyspace.log(session), after).successor();
     return new RangeRead<>(
         new Range(begin, UnconfirmedEvents.begin(session)),
         limit,
-        rows -> expand(rows, this::entriesOf, after, throughZxid, limit));
+        rows ->
+            expand(
+                rows, (row, most) -> entriesOf(row, after, most), throughZxid, limit, mostChanges));
   }
 
-  private List<Change> entriesOf(Row row) {
-    return LogPack.isCompressed(row) ? LogPack.decode(row) : List.of(decode(row, versionstamps));
+  private List<Change> entriesOf(Row row, LogPosition after, int most) {
+    return LogPack.isCompressed(row)
+        ? LogPack.decode(row, after, most)
+        : List.of(decode(row, versionstamps));
   }
 
-  /** It stops after a pack's worth, so that a page takes little more heap than it was allowed. */
+  /**
+   * It stops after a pack's worth, so that a page takes little more heap than it was allowed.
+   *
+   * @param decoder gives at most so many of a row's changes that are yet to be read
+   */
   static LogPage expand(
       List<Row> rows,
-      Function<Row, List<Change>> decoder,
-      LogPosition after,
+      BiFunction<Row, Integer, List<Change>> decoder,
       long throughZxid,
-      int limit) {
+      int limit,
+      int mostChanges) {
     List<Change> changes = new ArrayList<>();
     int used = 0;
     long storedBytes = 0;
-    for (int bytes = 0; used < rows.size() && bytes < LogPack.MAX_BYTES; used++) {
-      List<Change> entries = decoder.apply(rows.get(used));
+    boolean endsInRow = false;
+    for (int bytes = 0; used < rows.size() && bytes < LogPack.MAX_BYTES && !endsInRow; used++) {
+      List<Change> entries = decoder.apply(rows.get(used), mostChanges - changes.size() + 1);
       bytes += entries.size() > 1 ? entries.stream().mapToInt(LogPack::plainBytes).sum() : 0;
-      storedBytes += ROW_BYTES + rows.get(used).value().length;
       changes.addAll(entries);
+      endsInRow = changes.size() > mostChanges;
+      storedBytes += endsInRow ? 0 : ROW_BYTES + rows.get(used).value().length;
     }
-    boolean isCut = used < rows.size();
+    if (endsInRow) {
+      changes.removeLast();
+    }
+    boolean isCut = endsInRow || used < rows.size();
     boolean hasPassedEnd = changes.removeIf(it -> it.zxid() > throughZxid);
-    changes.removeIf(it -> it.compareTo(after) <= 0);
     return new LogPage(
         changes,
         !hasPassedEnd && (isCut || rows.size() == limit),
