@@ -18,6 +18,18 @@
 
 Nothing is sent before its session is due, and each transaction still conflicts with any later heartbeat.
 
+On real processes, with three store nodes and two servers, this is how long after T the last ephemeral's event came. Each figure is one run. The machine's load average was 100 to 155 on 32 cores, and changed from run to run, so they show little. We did not time a rack on the built-in store.
+
+| One session, with 400 ms added to each sync | Before | Now |
+|---|---|---|
+| 10,000 ephemerals | 5.3, 5.4, 8.0, 10.2 s | 3.6, 3.7, 5.4, 7.3 s |
+| 1,000 with paths of 2 kB | 5.0, 7.3, 8.3, 9.8 s | 3.6, 5.3, 6.3, 9.2 s |
+
+## Still open
+
+- **Starved cores.** 24 MB of paths took T + 40 s before and T + 38 s now, side by side. The old code had taken T + 5.3 s in a quieter minute. In both, the second server joined in, and a quarter of all attempts conflicted. An ended session falls due again after 1.5 s, though its steps go on. If they renewed that, a slow server would keep a cleanup from a quick one.
+- **The simulator's seed 9400029, with `--pile-ups`,** is some 50 ms late before and after. It has syncs of 400 to 476 ms while the store grows. The end was decided in time and waited for the store clock. We did not trace why that was behind.
+
 ## What failed
 
 - **To call a hung commit's outcome unknown, and try again from the start.** That passed `HeldCleanupTest`, but each attempt read everything again: 27 MB in `CleanupMemoryTest`, whose budget is 3 MB. A copy reads nothing.
