@@ -14,14 +14,15 @@
 - The peer says that a piece has arrived before it writes it, so its disk is no part of that time. That is an `AskPiece` with the complement of the number, which 0.6 passes over. A peer of 0.6 says nothing, and gets whole pieces as before.
 - A row is never cut. After one that took over 200 ms the donor rests for as long, up to 500 ms. It also waits longer before it repeats one.
 
-We ran six nodes and a server as processes in network namespaces, with TLS, 60 MB in values of 100 kB, and `tc qdisc add ... tbf rate 2500kbit burst 64k latency 50ms` before each node that stayed. One client wrote 20 times a second. Each row is one run of 150 s, on shared cores.
+We ran six nodes and a server as processes in network namespaces, with TLS, 60 MB in values of 100 kB, and `tc qdisc add ... tbf rate 2500kbit burst 64k latency 50ms` before each node that stayed. One client wrote 20 times a second. Each row is one run on shared cores, and the first two took 150 s.
 
 | | Longest wait for a write | Packets dropped at a node in 10 s | Partitions copied by each, of 48 | `status` at the end |
 |---|---|---|---|---|
 | Before | 65 s | 60 to 818 | 24, 25 and 28 | No two of the three reach each other. |
-| Now | 0.8 s | 9 to 107 | 35, 35 and 25 | Any one node may fail. |
+| The first form, described below | 0.8 s | 9 to 107 | 35, 35 and 25 | Any one node may fail. |
+| Now, in 120 s | 0.7 s | 8 to 141 | 25, 29 and 27 | Any one node may fail. |
 
-**What is left.** With no move at all, those links carried 137 to 196 of their 312 kB a second, mostly reports by our reckoning. So a copy gets about 140, and 300 MB take some 18 minutes.
+**What is left.** With no move at all, those links carried 137 to 196 of their 312 kB a second, mostly reports by our reckoning. So a copy gets about 140, and 300 MB take some 18 minutes. In the last run the leader changed three times, with no longer wait. The shrink of pods has not been run again.
 
 **Not chosen.** [More patience for links](../../experiments/a-shrink-over-narrow-links.md) had failed. To go by the time until the next question needs no new message, but a slow disk would then shrink the pieces. A fixed rate would be a setting.
 

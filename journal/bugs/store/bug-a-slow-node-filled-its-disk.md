@@ -14,6 +14,14 @@ An exhausted disk is trimmed so at any length.
 
 [A disk that a few seconds of writes had filled](../capacity/bug-a-node-with-a-full-disk-stayed-out.md) could trim nothing, since the node had to apply more first and had no room to log that. Such a log now counts as what a copy would free.
 
+On real processes with `store.memory=256m`, one node's checkpoints took 3 s for each sync, under 12 MB of writes a second. These are the most MB on a disk so far. The case on separate machines has not been run again.
+
+| MB written | 700 | 1,060 | 1,420 | 2,500 |
+|---|---|---|---|---|
+| The slow node, before | 775 | 1,096 | 1,480 | Not run |
+| The slow node, now | 772 | 1,063 | 1,095 | 1,096 |
+| Its peers | 767 | 904 | 905 | 910 |
+
 **Cost.** A slow node that restarts after such a trim copies its partitions.
 
 **Tests.** `FallingBehindTest.theLogOfANodeWithSlowCheckpointsOrCopiesStaysBounded`, and `FullStoreTest.aNodeWhoseDiskWasFilledByAFewSecondsOfOverwritesCatchesUpAfterThem`, which was expected to fail.
