@@ -8,4 +8,4 @@
 
 **Cause.** The changelog had begun 0.6.1, and the poms had not.
 
-**The fix** is to raise the version before a release, and to have the guide say which steps a patch release needs. It was still open at that commit, and has no test.
+**The fix** raises the version to 0.6.1, and has the guide say which steps a patch release needs. It has no test of its own.

@@ -21,7 +21,7 @@ public record Release(String version, int oldestFormat, int newestFormat) {
   public static final int FORMAT_0_6 = 6;
 
   /** CONTRIBUTING.md says how to change a format. */
-  public static final Release CURRENT = new Release("0.6.0", 5, 6);
+  public static final Release CURRENT = new Release("0.6.1", 5, 6);
 
   private static final int MINORS_PER_MAJOR = 100;
 
