@@ -66,7 +66,7 @@ final class BacklogLine {
   private final Turns others = new Turns(true);
 
   /** Those that are reading what their persistent watches have missed. */
-  private final Set<Watcher> replaying = new HashSet<>();
+  private final Set<WatchClient> replaying = new HashSet<>();
 
   private int places;
   private int stalled;
@@ -85,13 +85,13 @@ final class BacklogLine {
   }
 
   /** It counts as behind between its pages too, and may have so many changes in each. */
-  long joinReplays(Watcher watcher) {
-    replaying.add(watcher);
+  long joinReplays(WatchClient client) {
+    replaying.add(client);
     return Math.max(LEAST_REPLAYED_CHANGES, shareBytes() / REPLAYED_CHANGE_BYTES);
   }
 
-  void leaveReplays(Watcher watcher) {
-    replaying.remove(watcher);
+  void leaveReplays(WatchClient client) {
+    replaying.remove(client);
   }
 
   private final class Turns {

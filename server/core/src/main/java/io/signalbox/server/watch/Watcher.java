@@ -402,11 +402,11 @@ public abstract class Watcher implements WatcherSweep.Visited, Redirection.Liste
 
   /** It counts as replaying from now on, and may read so many changes at a time. */
   protected final long joinReplays() {
-    return feedReader.backlogs.joinReplays(this);
+    return feedReader.backlogs.joinReplays(client);
   }
 
   protected final void leaveReplays() {
-    feedReader.backlogs.leaveReplays(this);
+    feedReader.backlogs.leaveReplays(client);
   }
 
   private void leaveLine() {
