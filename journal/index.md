@@ -8,17 +8,17 @@ If you are new here, begin with [the twenty to read first](read-first.md).
 | Area | What it covers | Decisions | Bugs |
 |---|---|---|---|
 | architecture | The goals, the store contract, the keys and the modules | [12](#decisions-architecture) |  |
-| store | Raft, replication, disks and FoundationDB | [31](#decisions-store) | [64](#bugs-store) |
-| requests | The read and write paths, contention and their speed | [38](#decisions-requests) | [17](#bugs-requests) |
-| sessions | Handshakes, heartbeats, expiry, ephemerals and locks | [28](#decisions-sessions) | [61](#bugs-sessions) |
-| watches | Subscriptions, events and catching up after a reconnect | [25](#decisions-watches) | [57](#bugs-watches) |
-| clients | The wire protocol and the client libraries | [7](#decisions-clients) | [26](#bugs-clients) |
-| capacity | Overload, memory, quotas and a full store | [17](#decisions-capacity) | [37](#bugs-capacity) |
+| store | Raft, replication, disks and FoundationDB | [33](#decisions-store) | [67](#bugs-store) |
+| requests | The read and write paths, contention and their speed | [38](#decisions-requests) | [18](#bugs-requests) |
+| sessions | Handshakes, heartbeats, expiry, ephemerals and locks | [28](#decisions-sessions) | [63](#bugs-sessions) |
+| watches | Subscriptions, events and catching up after a reconnect | [26](#decisions-watches) | [62](#bugs-watches) |
+| clients | The wire protocol and the client libraries | [7](#decisions-clients) | [29](#bugs-clients) |
+| capacity | Overload, memory, quotas and a full store | [17](#decisions-capacity) | [42](#bugs-capacity) |
 | security | ACLs, authentication, TLS and the audit log | [8](#decisions-security) | [13](#bugs-security) |
-| recovery | Backup, restore, the archive and the standby | [17](#decisions-recovery) | [59](#bugs-recovery) |
+| recovery | Backup, restore, the archive and the standby | [17](#decisions-recovery) | [63](#bugs-recovery) |
 | migration | Import, export and planned moves | [7](#decisions-migration) | [29](#bugs-migration) |
-| operations | Installing, upgrading, monitoring and the commands | [27](#decisions-operations) | [35](#bugs-operations) |
-| testing | The simulator, the checkers and the benchmark | [28](#decisions-testing) | [9](#bugs-testing) |
+| operations | Installing, upgrading, monitoring and the commands | [27](#decisions-operations) | [41](#bugs-operations) |
+| testing | The simulator, the checkers and the benchmark | [29](#decisions-testing) | [9](#bugs-testing) |
 
 The [measurements](#measurements) and the [experiments](#experiments) are not divided by area.
 
@@ -60,6 +60,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-08 [The resolver chains its writes in a ring](decisions/store/a-ring-of-writes.md)
 - 2027-01-08 [The return of a store node](decisions/store/the-return-of-a-store-node.md)
 - 2027-01-10 [A budget of bundles](decisions/store/a-budget-of-bundles.md)
+- 2027-01-10 [A rack's reads on FoundationDB](decisions/store/a-racks-reads-on-foundationdb.md)
 - 2027-01-10 [Five voters with three copies](decisions/store/five-voters-with-three-copies.md)
 - 2027-01-10 [One slow survivor stops nothing](decisions/store/one-slow-survivor.md)
 - 2027-01-10 [One sync for a commit, at every rate](decisions/store/one-sync-at-every-rate.md)
@@ -68,6 +69,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [The best-placed leader](decisions/store/the-best-placed-leader.md)
 - 2027-01-10 [The leader's own costs at a million writes a second](decisions/store/the-leaders-own-costs.md)
 - 2027-01-10 [The leader's threads](decisions/store/the-leaders-threads.md)
+- 2027-01-10 [What no disk can tell](decisions/store/what-no-disk-can-tell.md)
 - 2027-01-10 [What the disk is asked for under the main job](decisions/store/what-the-disk-is-asked-for.md)
 - 2027-01-10 [Writing less, and returning sooner](decisions/store/writing-less-and-returning-sooner.md)
 
@@ -166,6 +168,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [A hidden deletion shows nothing at a reconnect](decisions/watches/a-hidden-deletion-shows-nothing.md)
 - 2027-01-09 [What no server can tell of events](decisions/watches/what-no-server-can-tell-of-events.md)
 - 2027-01-10 [An event need not wait for a ping, unless its client owns an ephemeral](decisions/watches/an-event-need-not-wait-for-a-ping.md)
+- 2027-01-10 [Five open faults of events and imports, and what their fixes cost](decisions/watches/five-attempts-at-open-faults.md)
 - 2027-01-10 [Pacing herds on a crowded loop](decisions/watches/pacing-herds.md) · current, but the line now [moves by 12 watchers](decisions/requests/keeping-to-the-dealt-cores.md)
 - 2027-01-10 [Resuming watches as a state machine](decisions/watches/resuming-as-a-state-machine.md)
 - 2027-01-10 [Subscribers beside their node](decisions/watches/subscribers-beside-their-node.md)
@@ -296,6 +299,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [Checkers with fewer excuses](decisions/testing/checkers-with-fewer-excuses.md)
 - 2027-01-09 [Tests that demanded the fault](decisions/testing/tests-that-demanded-the-fault.md)
 - 2027-01-09 [What the checks still excuse](decisions/testing/what-the-checks-still-excuse.md)
+- 2027-01-10 [A budget for excuses, and runs with limits and slow listeners](decisions/testing/a-budget-for-excuses.md)
 - 2027-01-10 [A generator that misses the cache less](decisions/testing/a-generator-that-misses-less.md)
 - 2027-01-10 [A generator with fewer copies](decisions/testing/a-generator-with-fewer-copies.md)
 - 2027-01-10 [A quiet host, and a floor](decisions/testing/a-quiet-host-and-a-floor.md)
@@ -367,6 +371,9 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [`force-rejoin` left transactions half done](bugs/store/bug-a-force-tore-transactions.md)
 - 2027-01-10 [A late status stopped FoundationDB's commits](bugs/store/bug-a-late-status-stopped-foundationdbs-commits.md)
 - 2027-01-10 [A loading node did not stand in for a hung peer](bugs/store/bug-a-loading-node-did-not-stand-in.md)
+- 2027-01-10 [A lone node wrote to its order log before it found a damaged file](bugs/store/bug-a-lone-node-wrote-before-it-found-the-damage.md)
+- 2027-01-10 [A move over narrow links stopped writes for minutes](bugs/store/bug-a-move-over-narrow-links-stopped-writes.md)
+- 2027-01-10 [A slow node filled its disk](bugs/store/bug-a-slow-node-filled-its-disk.md)
 - 2027-01-10 [A store node never gave up on a client that had gone silent](bugs/store/bug-a-store-node-never-gave-up-on-a-silent-client.md)
 - 2027-01-10 [An empty node was sent its data twice](bugs/store/bug-an-empty-node-was-sent-its-data-twice.md)
 - 2027-01-10 [An overload of FoundationDB expired idle clients](bugs/store/bug-an-overload-of-foundationdb-expired-idle-clients.md)
@@ -390,6 +397,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-06 [Sessions that keep ending starve the writes to their nodes' parent](bugs/requests/bug-ending-sessions-starve-a-parents-writes.md) · current, but its holds were replaced by [one kind for both sides](decisions/sessions/one-kind-of-hold.md)
 - 2027-01-09 [A count that outlasted its version missed writes](bugs/requests/bug-a-long-count-missed-writes.md)
 - 2027-01-09 [A dead shard held up bystanders](bugs/requests/bug-a-dead-shard-held-up-bystanders.md)
+- 2027-01-10 [A cold start excused a slow owner](bugs/requests/bug-a-cold-start-excused-a-slow-owner.md)
 - 2027-01-10 [A container went together with its last child](bugs/requests/bug-a-container-went-with-its-last-child.md)
 - 2027-01-10 [A recursive remove got NOTEMPTY for a subtree that nobody touched](bugs/requests/bug-a-quiet-subtree-was-called-not-empty.md)
 - 2027-01-10 [A slow store, or a library's exception, could stop a server](bugs/requests/bug-a-slow-store-or-a-library-could-stop-a-server.md)
@@ -457,7 +465,9 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [Resumptions waited behind new sockets, or found no descriptor](bugs/sessions/bug-resumptions-waited-behind-new-sockets.md)
 - 2027-01-10 [A crowd of TLS handshakes outlasts its sessions](bugs/sessions/bug-a-crowd-of-tls-handshakes-outlasts-its-sessions.md)
 - 2027-01-10 [A suspect's write waited past its time](bugs/sessions/bug-a-suspects-write-waited-past-its-time.md)
+- 2027-01-10 [Cleanups waited for what they could have done earlier](bugs/sessions/bug-cleanups-waited-for-what-they-could-have-done-earlier.md)
 - 2027-01-10 [Events kept a client on a stuck connection](bugs/sessions/bug-events-kept-a-client-on-a-stuck-connection.md)
+- 2027-01-10 [Long writes to a busy server lie unread until their sessions expire](bugs/sessions/bug-long-writes-lie-unread-until-their-sessions-expire.md)
 - 2027-01-10 [Restoring watches starved the handshakes behind them](bugs/sessions/bug-restoring-watches-starved-handshakes.md)
 
 ## Bugs: watches
@@ -507,16 +517,21 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [Sessions were served across a gap in their events](bugs/watches/bug-sessions-were-served-across-a-gap.md) · replaced in part by [Time passed for a receipt of events](bugs/watches/bug-time-passed-for-a-receipt.md), [An expiry for a gap gave a lock two holders](bugs/watches/bug-a-gap-gave-a-lock-two-holders.md) and [A move copies the watch rows](decisions/migration/a-move-copies-the-watch-rows.md)
 - 2027-01-09 [Time passed for a receipt of events](bugs/watches/bug-time-passed-for-a-receipt.md) · replaced in part by [A listener of a fast stream expired at its next reconnect](bugs/watches/bug-a-fast-listener-expired.md)
 - 2027-01-09 [Whole lists of watches were doubted](bugs/watches/bug-whole-lists-were-doubted.md)
+- 2027-01-10 [A client that listens to another subtree waits behind a lost rack's events](bugs/watches/bug-another-subtrees-listener-waits-behind-a-rack.md)
 - 2027-01-10 [A late list woke a spent watch, and invented a deletion](bugs/watches/bug-a-late-list-woke-a-spent-watch.md)
 - 2027-01-10 [A listener that was seconds behind was never served](bugs/watches/bug-a-listener-that-was-behind-was-never-served.md)
 - 2027-01-10 [A login that waited behind a write let an event come after later replies](bugs/watches/bug-a-waiting-login-let-an-event-come-late.md)
 - 2027-01-10 [A lost rack under recursive watches stopped every server](bugs/watches/bug-a-rack-under-recursive-watches-stopped-every-server.md)
 - 2027-01-10 [A new login brought a persistent watch events that replies had passed](bugs/watches/bug-a-login-brought-a-persistent-watch-old-events.md)
+- 2027-01-10 [A released lock waited for a replay](bugs/watches/bug-a-released-lock-waited-for-a-replay.md)
 - 2027-01-10 [A replay held back the shared feed](bugs/watches/bug-a-replay-held-back-the-shared-feed.md)
+- 2027-01-10 [A slow listener's events left the shared feed before they were folded](bugs/watches/bug-a-slow-listeners-events-left-the-shared-feed.md)
 - 2027-01-10 [A stalled second piece of a list repeated an event](bugs/watches/bug-a-stalled-second-piece-repeated-an-event.md)
 - 2027-01-10 [A watch that was set again made a piece of a list look like its last](bugs/watches/bug-a-watch-set-again-ended-a-list.md)
+- 2027-01-10 [A withheld event comes at the next reconnect, behind reads that showed its change](bugs/watches/bug-a-withheld-event-comes-at-a-reconnect.md)
+- 2027-01-10 [Every listener folded the rack for itself](bugs/watches/bug-every-listener-folded-the-rack-for-itself.md)
 - 2027-01-10 [Go got a spent watch's event again if its first connection had had no reply](bugs/watches/bug-go-went-unmarked.md) · replaced in part by [A call of Node.js never ended](bugs/clients/bug-a-call-of-node-never-ended.md)
-- 2027-01-10 [Node.js loses a protected event if a read ahead of its login sets the watch](bugs/watches/bug-a-read-ahead-of-a-login-loses-an-event.md)
+- 2027-01-10 [Node.js lost a protected event if a read ahead of its login set the watch](bugs/watches/bug-a-read-ahead-of-a-login-loses-an-event.md)
 - 2027-01-10 [Slow disks sent healthy listeners on](bugs/watches/bug-slow-disks-send-listeners-on.md) · replaced in part by [A replay held back the shared feed](bugs/watches/bug-a-replay-held-back-the-shared-feed.md)
 - 2027-01-10 [Three seeds with a late watch list](bugs/watches/bug-three-seeds-with-a-late-watch-list.md)
 
@@ -546,8 +561,11 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [A drain, a limit or a ban cut Node.js off in the middle of a frame](bugs/clients/bug-most-endings-tore-a-frame.md)
 - 2027-01-10 [A refused multi ended ClickHouse's session](bugs/clients/bug-a-refused-multi-ended-clickhouses-session.md)
 - 2027-01-10 [A required login killed Node.js, even with the password](bugs/clients/bug-a-required-login-killed-node.md)
+- 2027-01-10 [A short recursive listing past closed znodes was refused](bugs/clients/bug-a-short-recursive-listing-was-refused.md)
 - 2027-01-10 [C 3.4 was never answered once it had pinged](bugs/clients/bug-c-was-never-answered-once-it-had-pinged.md)
 - 2027-01-10 [ClickHouse could not read tables that it had read on 0.5](bugs/clients/bug-clickhouse-could-not-read-a-large-table.md)
+- 2027-01-10 [Other clients' pages broke a listing](bugs/clients/bug-other-clients-pages-broke-a-listing.md)
+- 2027-01-10 [Version 1 of PROXY differed from its specification](bugs/clients/bug-proxy-version-1-differed-from-its-specification.md)
 
 ## Bugs: capacity
 
@@ -575,9 +593,11 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [One multi exhausted a server's heap, and any exception stopped it](bugs/capacity/bug-one-multi-exhausted-the-heap.md)
 - 2027-01-09 [One write with a long quota path stopped a server](bugs/capacity/bug-a-long-quota-path-stopped-a-server.md)
 - 2027-01-09 [Work under way exhausted a small heap](bugs/capacity/bug-work-under-way-exhausted-a-small-heap.md)
+- 2027-01-10 [A cleanup left a large, busy quota miscounted for good](bugs/capacity/bug-a-cleanup-left-a-busy-quota-miscounted.md)
 - 2027-01-10 [A crowd of sessions outgrows a full store](bugs/capacity/bug-a-crowd-of-sessions-outgrows-a-full-store.md)
 - 2027-01-10 [A full backlog closed a crowd's connections](bugs/capacity/bug-a-full-backlog-closed-a-crowds-connections.md)
 - 2027-01-10 [A node whose disk had filled stayed out after the deletes](bugs/capacity/bug-a-node-with-a-full-disk-stayed-out.md)
+- 2027-01-10 [A store far past full refused some deletes](bugs/capacity/bug-a-full-store-refused-deletes.md)
 - 2027-01-10 [A write was refused for room that was free at its zxid](bugs/capacity/bug-a-write-was-refused-for-room-that-was-free.md)
 - 2027-01-10 [An outage closed the windows on its backlog](bugs/capacity/bug-an-outage-closed-the-windows-on-its-backlog.md)
 - 2027-01-10 [Compressed input took a loop's turns](bugs/capacity/bug-compressed-input-took-a-loops-turns.md)
@@ -585,8 +605,11 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [In an overload, busy clients heard nothing and left](bugs/capacity/bug-busy-clients-heard-nothing-and-left.md)
 - 2027-01-10 [Keeper's requests escaped a limit, and could not release a lock under one](bugs/capacity/bug-keepers-requests-escaped-a-limit.md)
 - 2027-01-10 [Node.js escaped its user's limit at each reconnect](bugs/capacity/bug-node-escaped-its-users-limit.md)
+- 2027-01-10 [Once an overload's clients begin to leave, their reconnects keep it collapsed](bugs/capacity/bug-an-overloads-reconnects-keep-it-collapsed.md)
+- 2027-01-10 [One address took all the room for watches](bugs/capacity/bug-one-address-took-all-the-room-for-watches.md)
 - 2027-01-10 [Repeated recursive removes held a thread for seconds](bugs/capacity/bug-repeated-recursive-removes-held-a-thread.md)
 - 2027-01-10 [Short unsent frames filled the heap](bugs/capacity/bug-short-unsent-frames-filled-the-heap.md)
+- 2027-01-10 [Slow disks collapse the rate of a busy crowd, and its clients leave](bugs/capacity/bug-slow-disks-collapse-a-busy-crowds-rate.md)
 - 2027-01-10 [Under a limit, one restart kept idle caches reconnecting for good](bugs/capacity/bug-a-limit-kept-caches-reconnecting.md)
 
 ## Bugs: security
@@ -657,7 +680,11 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [Three seconds of a wrong clock ruined an archive](bugs/recovery/bug-a-wrong-clock-ruined-the-archive.md)
 - 2027-01-09 [Versions of lost history were given out again](bugs/recovery/bug-lost-versions-came-again.md)
 - 2027-01-09 [`force-rejoin` set zxids and names back, and nobody noticed](bugs/recovery/bug-force-rejoin-set-zxids-back.md) · replaced in part by [Each kind of loss had its own margin of names](bugs/recovery/bug-each-loss-had-its-own-margin.md)
+- 2027-01-10 [A force left no note for later restores](bugs/recovery/bug-a-force-left-no-note.md)
+- 2027-01-10 [A loss after `tree load` repeated names](bugs/recovery/bug-a-loss-after-a-load-repeated-names.md)
+- 2027-01-10 [A move after a cold start loses a listener's shared events](bugs/recovery/bug-a-move-after-a-cold-start-loses-shared-events.md)
 - 2027-01-10 [A paused import or standby missed that its store had lost writes](bugs/recovery/bug-a-paused-command-missed-that-its-store-lost-writes.md)
+- 2027-01-10 [A planned move left a gap in the archive](bugs/recovery/bug-a-planned-move-left-a-gap.md)
 - 2027-01-10 [A planned move took a stalled store for gone](bugs/recovery/bug-a-move-took-a-stalled-store-for-gone.md)
 - 2027-01-10 [A restore set names below those of a subtree's restore](bugs/recovery/bug-a-restore-fell-below-a-subtrees-restore.md)
 - 2027-01-10 [A slow clock made a restore's margin negative](bugs/recovery/bug-a-slow-clock-made-the-margin-negative.md)
@@ -716,9 +743,12 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-09 [`config` passed two values as one](bugs/operations/bug-config-passed-two-values-as-one.md)
 - 2027-01-10 [A blackhole route looked like a dead node](bugs/operations/bug-a-blackhole-route-looked-like-a-dead-node.md)
 - 2027-01-10 [A combined node ran out of direct memory](bugs/operations/bug-a-combined-node-ran-out-of-direct-memory.md)
+- 2027-01-10 [A copy brought back jobs that had been consumed](bugs/operations/bug-a-copy-brought-back-consumed-jobs.md)
 - 2027-01-10 [A copy lowered a cversion](bugs/operations/bug-a-copy-lowered-a-cversion.md)
 - 2027-01-10 [A limit held calls back unseen](bugs/operations/bug-a-limit-held-calls-back-unseen.md)
 - 2027-01-10 [A load refused its own dump, and missed a priority queue](bugs/operations/bug-a-load-misjudged-numbered-names.md)
+- 2027-01-10 [A load took scattered jobs for times or ids](bugs/operations/bug-a-load-took-scattered-jobs-for-ids.md)
+- 2027-01-10 [A mended roll forgot the server that it had stopped](bugs/operations/bug-a-mended-roll-forgot-its-stopped-server.md)
 - 2027-01-10 [A pod's hook ran out of memory, and the store stopped](bugs/operations/bug-a-pods-hook-ran-out-of-memory.md)
 - 2027-01-10 [A pod's hook took doubt for an uninstall](bugs/operations/bug-a-pods-hook-took-doubt-for-an-uninstall.md)
 - 2027-01-10 [A removal deleted nodes that were made anew, and an overwrite was half made](bugs/operations/bug-a-removal-deleted-a-node-that-was-made-anew.md)
@@ -730,7 +760,10 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [Servers never found store nodes that had all moved](bugs/operations/bug-servers-never-found-store-nodes-that-moved-together.md)
 - 2027-01-10 [The chart's address led to a lost machine](bugs/operations/bug-the-charts-address-led-to-a-lost-machine.md)
 - 2027-01-10 [The chart's names cut off Go clients at each update](bugs/operations/bug-the-charts-names-cut-off-go-clients.md)
+- 2027-01-10 [The console's history was lost in a roll, and wrong after a pause](bugs/operations/bug-the-consoles-history-was-lost-or-wrong.md)
+- 2027-01-10 [The console's p99 was above the slowest request](bugs/operations/bug-the-p99-was-above-the-slowest-request.md)
 - 2027-01-10 [The documented way to turn off the slow log stopped the server](bugs/operations/bug-turning-off-the-slow-log-stopped-the-server.md)
+- 2027-01-10 [The next release had the last one's name](bugs/operations/bug-the-next-release-had-the-last-ones-name.md)
 - 2027-01-10 [Three commands gave wrong answers, and exited with 0](bugs/operations/bug-commands-that-were-wrong-and-succeeded.md)
 - 2027-01-10 [`may-stop` counted on a combined node that was draining](bugs/operations/bug-may-stop-counted-on-a-draining-combined-node.md)
 - 2027-01-10 [`may-stop` said yes without evidence](bugs/operations/bug-may-stop-said-yes-without-evidence.md)
@@ -783,6 +816,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [The closing check: the reproductions of earlier bugs](measurements/closing-check-reproductions.md)
 - 2027-01-10 [The figures of release 0.6](measurements/closing-check-figures.md)
 - 2027-01-10 [The goals of 0.6, beside what was measured](measurements/the-goals-of-0.6.md)
+- 2027-01-10 [The limits at full size](measurements/the-limits-at-full-size.md)
 - 2027-01-10 [The main job after the first changes](measurements/the-main-job-after-the-first-changes.md)
 - 2027-01-10 [The main job before and after the order of work](measurements/the-main-job-beside-the-order-of-work.md)
 - 2027-01-10 [The main job with one sync and cores of its own](measurements/the-main-job-with-own-cores.md)
@@ -820,14 +854,20 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-08 [Trying to break the shared receipt, and what came with it](experiments/breaking-the-shared-receipt.md)
 - 2027-01-08 [What new seeds found in 0.4](experiments/what-new-seeds-found-in-0.4.md)
 - 2027-01-09 [Checking the promises before the release of 0.4](experiments/checking-the-promises-of-0.4.md)
+- 2027-01-10 [A backup that writes outrun](experiments/a-backup-that-writes-outrun.md)
 - 2027-01-10 [A newcomer on Kubernetes and in the code](experiments/a-newcomer-on-kubernetes-and-in-the-code.md)
-- 2027-01-10 [A shrink over narrow links](experiments/a-shrink-over-narrow-links.md)
+- 2027-01-10 [A shrink over narrow links](experiments/a-shrink-over-narrow-links.md) · replaced by [the fix](bugs/store/bug-a-move-over-narrow-links-stopped-writes.md)
+- 2027-01-10 [A spare archiver that takes the backlog over](experiments/a-spare-archiver.md)
 - 2027-01-10 [Attacking 0.6, and then its fixes](experiments/attacking-0.6-and-its-fixes.md)
 - 2027-01-10 [Breaking late watch lists, polling and a slow server's return](experiments/breaking-late-lists-and-polling.md)
+- 2027-01-10 [Breaking the fixes of the tools and listings](experiments/breaking-the-fixes-of-the-tools.md)
 - 2027-01-10 [Breaking the last changes of 0.6](experiments/breaking-the-last-changes.md)
 - 2027-01-10 [Breaking the one sync and the five voters](experiments/breaking-the-one-sync.md)
+- 2027-01-10 [Breaking the operator's tools of 0.6.1](experiments/breaking-the-tools-of-0.6.1.md)
 - 2027-01-10 [Breaking the order of pipelines, and the withdrawal of a slow owner](experiments/breaking-the-order-of-pipelines.md)
 - 2027-01-10 [Breaking the tree commands](experiments/breaking-the-tree-commands.md)
+- 2027-01-10 [Checking a record of clients against the promises, before 0.6.1](experiments/checking-a-record-of-0-6-1.md)
+- 2027-01-10 [Combining the limits](experiments/combining-the-limits.md)
 - 2027-01-10 [Following the new guides](experiments/following-the-new-guides.md)
 - 2027-01-10 [Racing a few clients, and a slow delete that stopped its server](experiments/racing-a-few-clients.md)
 - 2027-01-10 [Testing the servers of 0.6](experiments/testing-the-servers-of-0.6.md)
