@@ -1,7 +1,9 @@
 package io.signalbox.server;
 
 import static io.signalbox.server.Client.EPHEMERAL;
+import static io.signalbox.server.Client.PERSISTENT;
 import static io.signalbox.server.Client.create;
+import static io.signalbox.server.Client.set;
 import static io.signalbox.server.Client.times;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a cleanup does ahead of its turn saves time, and takes nothing from a live session. */
 class EarlyCleanupTest {
@@ -93,6 +96,31 @@ class EarlyCleanupTest {
 
     assertThat(held).allMatch(ModelStore.Hold::hasCaught);
     assertThat(nodes()).isZero();
+  }
+
+  /** There is time to lose one race, and the recount mends what the next set does to the quota. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 400})
+  void aLockUnderAQuotaGoesInTimeOnSlowDisksThoughItIsBeingSet(int startMillis) {
+    rig.runFor(ofMillis(startMillis));
+    Client setter = rig.connect(0);
+    Client owner = rig.connect(0);
+    owner.must(create("/q", PERSISTENT), create("/q/lock", EPHEMERAL));
+    setter.must(QuotaTest.quotaOn("/q", "count=100"));
+    rig.store.setSyncTime(ofMillis(500));
+    rig.store.letFreshVersionsAwaitSyncs();
+    die(List.of(owner));
+
+    for (int size = 1;
+        size < 1000 && !rig.keys(it -> it.startsWith("c/q\\x00")).isEmpty();
+        size++) {
+      setter.send(set("/q/lock", "x".repeat(size)));
+      rig.runFor(ofMillis(20));
+    }
+
+    assertThat(rig.now().minus(owner.lastSent)).isBetween(TIMEOUT, TIMEOUT.plusSeconds(5));
+    rig.runFor(ofSeconds(30));
+    assertThat(QuotaTest.usageOf("/q", setter)).isEqualTo("count=1,bytes=0");
   }
 
   private List<Client> owners(int count, int each, String name) {

@@ -399,7 +399,8 @@ public final class TreeTransaction extends Tree {
     Nodes nodes = tables().nodes();
     boolean concernsQuotas = false;
     // Neither sets nor new quotas may keep a cleanup from its nodes.
-    boolean ignoresSets = aclRaces != null && hasLostToSet(aclRaces) && shareAll;
+    boolean ignoresSets =
+        aclRaces != null && hasLostToSet(aclRaces) && (shareAll || aclRaces.holdsInAdvance());
     for (PathEntry entry = entries.first(); entry != null && builder.fits(); entry = entry.next()) {
       String path = entry.path();
       // A quota counts from the old length.
