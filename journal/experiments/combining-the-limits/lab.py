@@ -83,7 +83,7 @@ class Cluster:
 
     def start(self, node):
         no, env = int(node.split("-")[1]), dict(os.environ, HOME=DIR, XDG_STATE_HOME=DIR + "/state")
-        common = ["--set", "store.nodes=" + ",".join("127.0.0.1:%d" % (2281 + i) for i in range(len(self.stores))), "--set", "cluster.allow-plaintext=true", *self.options]
+        common = ["--set", "store.nodes=" + ",".join("127.0.0.1:%d" % (2281 + i) for i in range(len(self.stores)))] * bool(self.stores) + ["--set", "cluster.allow-plaintext=true", *self.options]
         if ZOOKEEPER:
             home = "%s/%s" % (DIR, node)
             os.makedirs(home, exist_ok=True)
