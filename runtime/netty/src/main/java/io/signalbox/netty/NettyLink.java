@@ -440,16 +440,21 @@ final class NettyLink extends LinkOutput {
     private boolean hasYielded;
     private boolean isInLine;
 
+    /** What is left of its last turn in the line. Netty's first reads may take very little. */
+    private int turnBytes;
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf input = (ByteBuf) message;
       isDrained = false;
       boolean mayGoOn = loop.events().noteRead(input.readableBytes());
+      turnBytes = Math.max(0, turnBytes - input.readableBytes());
       loop.runGuarded(() -> read(input));
       input.release();
       // What a closed link's peer still sends may be as long as any frame, and so may a dialect's.
       boolean mustWait =
           (closed || translator != null || reader.missingBytes() > LONG_FRAME_BYTES)
+              && turnBytes == 0
               && !loop.events().hasRoomForLongFrames();
       if (mustWait
           && isInLine
@@ -471,6 +476,7 @@ final class NettyLink extends LinkOutput {
 
     private void leaveLine() {
       isInLine = false;
+      turnBytes = LONG_FRAME_BYTES;
       readOn();
     }
 

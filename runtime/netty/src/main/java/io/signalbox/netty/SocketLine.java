@@ -21,6 +21,11 @@ final class SocketLine {
 
   private static final int MAX_SHARES_BY_TIME = 8;
 
+  /** Well under a third of any session's timeout, since no ping is read while a socket waits. */
+  private static final Duration LONGEST_WAIT = Duration.ofMillis(1500);
+
+  private static final int MAX_SHARES_BY_WAIT = 32;
+
   private final int tasksOfATurn;
   private final LongSupplier nowNanos;
 
@@ -55,6 +60,23 @@ final class SocketLine {
   }
 
   /**
+   * The same, after a turn that took so long in all. However long the turns and the line are, each
+   * task has its turn in about {@link #LONGEST_WAIT}.
+   */
+  void runInTime(long turnNanos) {
+    long due = size * turnNanos / LONGEST_WAIT.toNanos();
+    if (due <= tasksOfATurn) {
+      runSome();
+      return;
+    }
+    for (long left = Math.min(due, (long) MAX_SHARES_BY_WAIT * tasksOfATurn);
+        left > 0 && !isEmpty();
+        left--) {
+      runNext();
+    }
+  }
+
+  /**
    * The same, after a turn that took so long over all else, and read so many sockets that are not
    * new. The share grows with both, or other work would keep clients out until their sessions had
    * expired.
@@ -68,13 +90,17 @@ final class SocketLine {
         Math.clamp(othersNanos / NANOS_A_TASK, tasksOfATurn, MAX_SHARES_BY_TIME * tasksOfATurn);
     int left = Math.max(byTime, socketsRead);
     do {
-      Map.Entry<String, Queue<Runnable>> next = byHost.pollFirstEntry();
-      Runnable task = next.getValue().remove();
-      if (!next.getValue().isEmpty()) {
-        byHost.putLast(next.getKey(), next.getValue());
-      }
-      size--;
-      task.run();
+      runNext();
     } while (--left > 0 && !isEmpty() && nowNanos.getAsLong() - endNanos < 0);
+  }
+
+  private void runNext() {
+    Map.Entry<String, Queue<Runnable>> next = byHost.pollFirstEntry();
+    Runnable task = next.getValue().remove();
+    if (!next.getValue().isEmpty()) {
+      byHost.putLast(next.getKey(), next.getValue());
+    }
+    size--;
+    task.run();
   }
 }
