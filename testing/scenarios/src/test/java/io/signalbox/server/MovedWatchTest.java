@@ -11,7 +11,6 @@ import io.signalbox.data.snapshot.BackupReader;
 import io.signalbox.data.snapshot.BackupWriter;
 import io.signalbox.data.snapshot.Inventory;
 import io.signalbox.data.snapshot.WatchScan;
-import io.signalbox.fakes.KnownBug;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.WatchRows;
 import java.io.ByteArrayInputStream;
@@ -31,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** To a session's watches, a planned move is like any reconnect. */
 class MovedWatchTest {
@@ -320,10 +318,7 @@ class MovedWatchTest {
   @ValueSource(booleans = {false, true})
   void afterAColdStartOnlyAClientThatHasSeenALostHistoryExpires(boolean hasSeenIt) {
     owner.must(create("/lock", Client.EPHEMERAL));
-    killServers(old);
-    old.runFor(Duration.ofSeconds(1));
-    long kept = regions.far().look(ReadView::version);
-    Regions.write(regions.far(), List.of(new Restart(kept).sign(0)));
+    long kept = startCold();
     owner.lastZxid = hasSeenIt ? kept + 1 : owner.lastZxid;
 
     move();
@@ -333,40 +328,103 @@ class MovedWatchTest {
 
   @Test
   void aListenerThatIsAwayForLongKeepsItsSharedEvents() {
-    assertThat(eventsAfterALongAbsence(false)).containsExactly("CREATED /a", "DELETED /a");
+    missSharedEvents();
+    move();
+
+    assertThat(eventsAfterALongAbsence(rig)).containsExactly("CREATED /a", "DELETED /a");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its heartbeat holds the limit of its history, in place of what it has received",
-      withExceptions = KnownBug.class)
   void evenIfItWasAwaySinceAColdStart() {
-    List<String> events = eventsAfterALongAbsence(true);
+    missSharedEvents();
+    startCold();
+    move();
 
-    KnownBug.showsIn(() -> assertThat(events).containsExactly("CREATED /a", "DELETED /a"));
+    assertThat(eventsAfterALongAbsence(rig)).containsExactly("CREATED /a", "DELETED /a");
   }
 
-  private List<String> eventsAfterALongAbsence(boolean hadColdStart) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orIsMovedTwiceMeanwhile(boolean hadColdStart) {
+    missSharedEvents();
+    if (hadColdStart) {
+      startCold();
+    }
+    move();
+
+    assertThat(eventsAfterALongAbsence(moveOn())).containsExactly("CREATED /a", "DELETED /a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLimitOfSuchAListenerOutlastsASecondMove(boolean hasSeenMore) {
+    missSharedEvents();
+    long kept = startCold();
+    owner.lastZxid = hasSeenMore ? kept + 1 : kept;
+    move();
+
+    assertThat(resumed(moveOn()).connect(1)).isEqualTo(!hasSeenMore);
+  }
+
+  /** Its last reply is older than what the old store has rightly trimmed. */
+  @Test
+  void anIdleListenerThatHadAllBeforeAColdStartKeepsItsSession() {
+    listenWithOthers();
+    for (int i = 0; i < 10; i++) {
+      old.connect(0).must(Client.addWatch("/b", true));
+    }
+    long lastZxid = owner.lastZxid;
+    old.connect(0).must(create("/b", PERSISTENT));
+    old.runFor(Duration.ofMinutes(3));
+    owner.stopReading();
+    owner.lastZxid = lastZxid;
+    old.connect(0).must(create("/a", PERSISTENT));
+    startCold();
+    move();
+
+    assertThat(eventsAfterALongAbsence(rig)).containsExactly("CREATED /a");
+  }
+
+  private void listenWithOthers() {
     for (int i = 0; i < 9; i++) {
       old.connect(0).must(Client.addWatch("/a", true));
     }
     owner.must(Client.addWatch("/a", true));
+  }
+
+  private void missSharedEvents() {
+    listenWithOthers();
     owner.stopReading();
     old.connect(0).must(create("/a", PERSISTENT), Client.delete("/a"));
+  }
+
+  /** Returns the last version that the old store has kept. */
+  private long startCold() {
     killServers(old);
     old.runFor(Duration.ofSeconds(1));
-    if (hadColdStart) {
-      long kept = regions.far().look(ReadView::version);
-      Regions.write(regions.far(), List.of(new Restart(kept).sign(0)));
-    }
-    move();
+    long kept = regions.far().look(ReadView::version);
+    Regions.write(regions.far(), List.of(new Restart(kept).sign(0)));
+    return kept;
+  }
 
-    Client deaf = resumed();
+  /** To a third cluster. */
+  private Rig moveOn() {
+    Rig third = rig.neighbour();
+    third.startServer();
+    Copy.Loading loading = beginToMove(new Regions(rig, third), third);
+    third.await(loading.outcome::isDone);
+    assertThat(loading.outcome).isCompleted();
+    return third;
+  }
+
+  /** Its first connection there brings it nothing. */
+  private List<String> eventsAfterALongAbsence(Rig target) {
+    Client deaf = resumed(target);
     deaf.connect(0);
     deaf.stopReading();
     deaf.send(deaf.setPersistentWatches(List.of(), List.of("/a")));
-    rig.runFor(Duration.ofSeconds(100));
-    return eventsOfRecursive("/a");
+    target.runFor(Duration.ofSeconds(100));
+    return eventsOfRecursive("/a", target);
   }
 
   void move() {
@@ -402,14 +460,22 @@ class MovedWatchTest {
   }
 
   private List<String> eventsOfRecursive(String path) {
-    Client client = resumed();
+    return eventsOfRecursive(path, rig);
+  }
+
+  private List<String> eventsOfRecursive(String path, Rig target) {
+    Client client = resumed(target);
     client.connect(1);
     client.must(client.setPersistentWatches(List.of(), List.of(path)), exists("/", false));
     return client.events();
   }
 
   private Client resumed() {
-    Client client = new Client(rig, 10_000);
+    return resumed(rig);
+  }
+
+  private Client resumed(Rig target) {
+    Client client = new Client(target, 10_000);
     client.session = owner.session;
     client.password = owner.password.clone();
     client.lastZxid = owner.lastZxid;

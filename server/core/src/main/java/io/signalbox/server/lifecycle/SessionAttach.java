@@ -12,6 +12,7 @@ import io.signalbox.server.schema.sessions.ExpiryIndex;
 import io.signalbox.server.schema.sessions.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.sessions.HeartbeatDate;
 import io.signalbox.server.schema.sessions.ImportLock;
+import io.signalbox.server.schema.sessions.LimitedSessions;
 import io.signalbox.server.schema.sessions.Passwords;
 import io.signalbox.server.schema.sessions.SessionState;
 import io.signalbox.server.schema.sessions.Sessions;
@@ -181,13 +182,13 @@ final class SessionAttach implements UnitOfWork {
     Tables tables = txn.tables();
     MigrationSettings migration = context.settings().migration();
     Sessions.Entry entry = txn.view().get(tables.sessions().entry(claim.session));
-    SessionState state = entry.state();
     ImportLock.State importLock = txn.view().get(tables.importLock().state());
     List<Heartbeat> heartbeat = txn.view().get(tables.expiry().heartbeat(claim.session));
+    SessionState state = LimitedSessions.unlimited(entry.state(), heartbeat);
     boolean resumes =
         state.live()
             && Passwords.accept(state.password(), claim.password)
-            && !importLock.hasLostWhatWasSeen(state, heartbeat, claim.lastZxidSeen)
+            && !importLock.hasLostWhatWasSeen(entry.state(), heartbeat, claim.lastZxidSeen)
             && !context.tail().hasLostHistorySince(state.epoch())
             && !hasOutlivedItsHeartbeats(state, heartbeat);
     long epoch = Math.max(state.epoch() + 1, txn.view().version());

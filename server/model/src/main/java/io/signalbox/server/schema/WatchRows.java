@@ -15,7 +15,9 @@ import io.signalbox.server.schema.keys.Keyspace;
 import io.signalbox.server.schema.keys.TransactionBuilder;
 import io.signalbox.server.schema.keys.Versionstamps;
 import io.signalbox.server.schema.keys.Watch;
+import io.signalbox.server.schema.sessions.LimitedSessions;
 import io.signalbox.server.schema.sessions.SessionState;
+import io.signalbox.server.schema.sessions.Sessions;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
@@ -99,9 +101,10 @@ public final class WatchRows {
   }
 
   /** The portable form of a row from {@link #stateOf}. */
-  public static Row toPosition(Row state, long received) {
-    ByteBuffer value = ByteBuffer.allocate(Long.BYTES + state.valueLength());
-    return new Row(state.key(), value.putLong(received).put(state.value()).array());
+  public Row toPosition(Row stored, long received, long lastEpoch) {
+    byte[] state = Sessions.encode(LimitedSessions.unlimited(stateIn(stored), lastEpoch));
+    ByteBuffer value = ByteBuffer.allocate(Long.BYTES + state.length);
+    return new Row(stored.key(), value.putLong(received).put(state).array());
   }
 
   /** Whether it is such a row, in either form. */

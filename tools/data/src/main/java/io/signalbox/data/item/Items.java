@@ -69,8 +69,7 @@ public final class Items {
       isInDoubt |= view.get(view.tables().importLock().wasRestore());
       for (Heartbeat loaded : view.get(view.tables().expiry().heartbeat(id))) {
         boolean isInHeartbeat = state.epoch() == ImportLock.State.LOADED_EPOCH;
-        session =
-            session.limitedTo(isInHeartbeat ? loaded.received() : load.loadedZxid(), isInDoubt);
+        session = session.limitedTo(isInHeartbeat ? loaded.limit() : load.loadedZxid(), isInDoubt);
       }
     }
     return Optional.of(session);

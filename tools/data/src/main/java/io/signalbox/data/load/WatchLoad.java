@@ -10,6 +10,7 @@ import io.signalbox.server.schema.WatchRows;
 import io.signalbox.server.schema.events.SubscriberLayout;
 import io.signalbox.server.schema.keys.TransactionBuilder;
 import io.signalbox.server.schema.sessions.ImportLock;
+import io.signalbox.server.schema.sessions.LimitedSessions;
 import io.signalbox.server.schema.sessions.Passwords;
 import io.signalbox.server.schema.sessions.SessionState;
 import java.util.Arrays;
@@ -64,9 +65,11 @@ public final class WatchLoad {
     SessionState old = position.state();
     if (item == null) {
       throw new TransferFailure("a server ran while the watches were being read");
-    } else if (item.isLimited()
+    } else if ((item.isLimited() && old.epoch() == ImportLock.State.LOADED_EPOCH)
         || !Arrays.equals(item.password(), Passwords.current(old.password()))) {
       Items.start(item, zxid, tables, into);
+    } else if (item.isLimited()) {
+      LimitedSessions.start(position, Math.min(item.seenLimit(), zxid), tables, into);
     } else {
       tables.sessions().write(item.id(), old.begunAt(ImportLock.State.BEFORE_A_MOVE), into);
       tables.expiry().writeHeartbeat(item.id(), old.timeoutMillis(), position.received(), into);

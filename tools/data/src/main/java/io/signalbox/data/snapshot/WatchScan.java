@@ -1,5 +1,7 @@
 package io.signalbox.data.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import io.signalbox.contract.Range;
 import io.signalbox.contract.Row;
 import io.signalbox.data.access.BlockingStore;
@@ -8,6 +10,7 @@ import io.signalbox.data.load.WatchLoad;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.WatchRows;
 import io.signalbox.server.schema.sessions.ExpiryIndex;
+import io.signalbox.server.schema.sessions.LimitedSessions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,27 +20,31 @@ import java.util.stream.Stream;
 
 /** Reads all the {@link WatchRows} of a store that serves nobody, for a {@link WatchLoad}. */
 public final class WatchScan implements BackupWriter.RowSource {
+  /** What is needed of a heartbeat. */
+  private record Heard(long received, long lastEpoch) {}
+
   private final BlockingStore store;
   private final WatchRows rows;
-  private final Map<Long, Long> receivedBySession;
+  private final Map<Long, Heard> heardBySession;
 
   public WatchScan(BlockingStore store) {
     this.store = store;
     this.rows = new WatchRows(store.tables());
-    this.receivedBySession = store.look(WatchScan::receivedBySession);
+    this.heardBySession = store.look(WatchScan::heardBySession);
   }
 
-  private static Map<Long, Long> receivedBySession(ReadView view) {
-    Map<Long, Long> all = new LinkedHashMap<>();
+  private static Map<Long, Heard> heardBySession(ReadView view) {
+    Map<Long, Heard> all = new LinkedHashMap<>();
     for (int slice = 0; slice < ExpiryIndex.SLICES; slice++) {
       view.get(view.tables().expiry().slice(slice))
-          .forEach(it -> all.put(it.session(), it.received()));
+          .forEach(
+              it -> all.put(it.session(), new Heard(it.received(), LimitedSessions.lastEpoch(it))));
     }
     return all;
   }
 
   public boolean hasSessions() {
-    return !receivedBySession.isEmpty();
+    return !heardBySession.isEmpty();
   }
 
   /**
@@ -50,14 +57,14 @@ public final class WatchScan implements BackupWriter.RowSource {
     Consumer<Row> copy = row -> visit.accept(rows.toPortable(row));
     scan(
         List.of(WatchRows.sharedFeed()),
-        receivedBySession.keySet().stream().map(rows::stateOf),
+        heardBySession.keySet().stream().map(rows::stateOf),
         row -> {
           if (!WatchRows.isPosition(row)) {
             copy.accept(row);
           } else if (rows.stateIn(row).canBeResumed()) {
             sessions.add(WatchRows.sessionOf(row));
-            visit.accept(
-                WatchRows.toPosition(row, receivedBySession.getOrDefault(sessions.getLast(), 0L)));
+            Heard heard = requireNonNull(heardBySession.get(sessions.getLast()));
+            visit.accept(rows.toPosition(row, heard.received, heard.lastEpoch));
           }
         });
     scan(WatchRows.besideSharedFeed(), sessions.stream().flatMap(WatchRows::ofSession), copy);

@@ -125,9 +125,15 @@ public final class ExpiryIndex {
    *
    * @param versionstamp that of its newest row
    * @param received the client is known to have every event through this zxid
+   * @param limit counts only in the {@link ImportLock.State#LOADED_EPOCH}, whose row holds it
    */
   public record Heartbeat(
-      long session, long versionstamp, int timeoutMillis, long received, List<Beat> beats) {
+      long session,
+      long versionstamp,
+      int timeoutMillis,
+      long received,
+      long limit,
+      List<Beat> beats) {
     /**
      * The same, as it counts for a session in this state. Unless its connection has a row of its
      * own, an earlier one's heartbeat may have replaced a newer one, and counts from its commit.
@@ -137,7 +143,7 @@ public final class ExpiryIndex {
           beats.stream().anyMatch(beat -> beat.owner == state.epoch())
               ? beats
               : beats.stream().map(beat -> beat.datedOnlyIfOf(state.epoch())).toList();
-      return new Heartbeat(session, versionstamp, state.timeoutMillis(), received, counted);
+      return new Heartbeat(session, versionstamp, state.timeoutMillis(), received, limit, counted);
     }
 
     /** The same, as it counts if no client could come before the versionstamp. */
@@ -146,7 +152,7 @@ public final class ExpiryIndex {
         return this;
       }
       List<Beat> atOpening = List.of(new Beat(SHARED_ROW, opened, Optional.empty()));
-      return new Heartbeat(session, opened, timeoutMillis, received, atOpening);
+      return new Heartbeat(session, opened, timeoutMillis, received, limit, atOpening);
     }
 
     /** How long until it is due at most, given how old versions are at least. */
@@ -199,6 +205,7 @@ public final class ExpiryIndex {
           newest.versionstamp,
           newest.timeoutMillis,
           Math.max(received, other.received),
+          Math.max(limit, other.limit),
           Stream.concat(beats.stream(), other.beats.stream()).toList());
     }
 
@@ -462,13 +469,12 @@ public final class ExpiryIndex {
     long session = ids.getLong();
     long versionstamp = versionstamps.get(value);
     int timeoutMillis = value.getInt();
-    long received = value.getLong();
-    var beat =
-        new Beat(
-            ids.hasRemaining() ? ids.getLong() : SHARED_ROW,
-            versionstamp,
-            value.hasRemaining() ? Optional.of(HeartbeatDate.decode(value)) : Optional.empty());
-    return new Heartbeat(session, versionstamp, timeoutMillis, received, List.of(beat));
+    long zxid = value.getLong();
+    long owner = ids.hasRemaining() ? ids.getLong() : SHARED_ROW;
+    long received = owner == ImportLock.State.LOADED_EPOCH ? 0 : zxid;
+    HeartbeatDate date = value.hasRemaining() ? HeartbeatDate.decode(value) : null;
+    var beat = new Beat(owner, versionstamp, Optional.ofNullable(date));
+    return new Heartbeat(session, versionstamp, timeoutMillis, received, zxid, List.of(beat));
   }
 
   private static Key heartbeatKey(long session, long row) {

@@ -30,7 +30,10 @@ public final class ImportLock {
    * @param everLocked whether any load has begun
    */
   public record State(long loader, long loadedZxid, boolean everLocked) {
-    /** The epoch of a session that was loaded without its watches, until its client comes. */
+    /**
+     * The epoch of a session that was loaded without its watches, or is one of the {@link
+     * LimitedSessions}, until its client comes.
+     */
     public static final long LOADED_EPOCH = 0;
 
     /**
@@ -62,7 +65,7 @@ public final class ImportLock {
         SessionState session, List<ExpiryIndex.Heartbeat> heartbeat, long lastZxidSeen) {
       return (awaitsClientOf(session) && lastZxidSeen > loadedZxid)
           || (session.epoch() == LOADED_EPOCH
-              && heartbeat.stream().anyMatch(loaded -> lastZxidSeen > loaded.received()));
+              && heartbeat.stream().anyMatch(loaded -> lastZxidSeen > loaded.limit()));
     }
   }
 

@@ -40,6 +40,10 @@ public record SessionState(
     return new SessionState(live, epoch, timeoutMillis, feed, password, origin, itsFirstEpoch);
   }
 
+  SessionState inEpoch(long itsEpoch) {
+    return new SessionState(live, itsEpoch, timeoutMillis, feed, password, origin, firstEpoch);
+  }
+
   /** Whether the connection that was given this epoch may still act for the session. */
   public boolean admits(long connectionEpoch) {
     return live && epoch == connectionEpoch;

@@ -100,6 +100,10 @@ public final class Sessions {
 
   public void write(long session, SessionState state, TransactionBuilder into) {
     into.change(new ItemId.Session(session));
+    into.add(new Mutation.Set(Keyspace.session(session, STATE), encode(state)));
+  }
+
+  public static byte[] encode(SessionState state) {
     boolean hasOrigin = state.origin() != 0;
     boolean hasFirstEpoch = state.firstEpoch() != 0;
     int flags =
@@ -120,8 +124,7 @@ public final class Sessions {
     if (hasFirstEpoch) {
       value.putLong(state.firstEpoch());
     }
-    value.put(state.password());
-    into.add(new Mutation.Set(Keyspace.session(session, STATE), value.array()));
+    return value.put(state.password()).array();
   }
 
   /** Makes the transaction fail if the session ends, or moves to another connection. */
