@@ -82,7 +82,7 @@ The import's runs found three things.
 
 - After an import a persistent watch misses the changes from before its client is back, and a one-shot watch misses a node that came and went. ZooKeeper does both at every reconnect.
 - A backup of 0.5 has no more than it had. Its marks for lack of room cannot be told from real ones, so those sessions still expire. `restore --planned-move` warns.
-- A session that is moved twice before its client is back has a limit, as before. The shared feed then waits for it only for twice the longest timeout.
+- A session that is moved twice before its client is back has a limit, as before. The shared feed then waited for it only for twice the longest timeout, which [is mended](../../bugs/recovery/bug-a-move-after-a-cold-start-loses-shared-events.md).
 - Servers of 0.5 on the new store lack the rule of `Trimmer`. If they have run for minutes with higher versions, a listener that is owed a shared event can expire.
 
 **The tests.** `MovedWatchTest`, `PromotedWatchTest`, `CutOverTest`, `LoadedWatchTest`, and `LateWatchListTest.oneThatComesAfterItsSubscriptionHasGoneCostsTheSession`.
