@@ -12,7 +12,7 @@ import io.signalbox.server.schema.sessions.ExpiryIndex;
 import io.signalbox.server.schema.sessions.ExpiryIndex.Heartbeat;
 import io.signalbox.server.schema.sessions.HeartbeatDate;
 import io.signalbox.server.schema.sessions.ImportLock;
-import io.signalbox.server.schema.sessions.LimitedSessions;
+import io.signalbox.server.schema.LimitedSessions;
 import io.signalbox.server.schema.sessions.Passwords;
 import io.signalbox.server.schema.sessions.SessionState;
 import io.signalbox.server.schema.sessions.Sessions;

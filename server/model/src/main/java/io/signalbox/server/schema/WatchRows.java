@@ -15,7 +15,6 @@ import io.signalbox.server.schema.keys.Keyspace;
 import io.signalbox.server.schema.keys.TransactionBuilder;
 import io.signalbox.server.schema.keys.Versionstamps;
 import io.signalbox.server.schema.keys.Watch;
-import io.signalbox.server.schema.sessions.LimitedSessions;
 import io.signalbox.server.schema.sessions.SessionState;
 import io.signalbox.server.schema.sessions.Sessions;
 import java.nio.ByteBuffer;

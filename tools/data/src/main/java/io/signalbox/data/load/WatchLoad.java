@@ -10,7 +10,7 @@ import io.signalbox.server.schema.WatchRows;
 import io.signalbox.server.schema.events.SubscriberLayout;
 import io.signalbox.server.schema.keys.TransactionBuilder;
 import io.signalbox.server.schema.sessions.ImportLock;
-import io.signalbox.server.schema.sessions.LimitedSessions;
+import io.signalbox.server.schema.LimitedSessions;
 import io.signalbox.server.schema.sessions.Passwords;
 import io.signalbox.server.schema.sessions.SessionState;
 import java.util.Arrays;

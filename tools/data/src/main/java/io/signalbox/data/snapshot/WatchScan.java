@@ -10,7 +10,7 @@ import io.signalbox.data.load.WatchLoad;
 import io.signalbox.server.schema.ReadView;
 import io.signalbox.server.schema.WatchRows;
 import io.signalbox.server.schema.sessions.ExpiryIndex;
-import io.signalbox.server.schema.sessions.LimitedSessions;
+import io.signalbox.server.schema.LimitedSessions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -40,7 +40,7 @@ public record SessionState(
     return new SessionState(live, epoch, timeoutMillis, feed, password, origin, itsFirstEpoch);
   }
 
-  SessionState inEpoch(long itsEpoch) {
+  public SessionState inEpoch(long itsEpoch) {
     return new SessionState(live, itsEpoch, timeoutMillis, feed, password, origin, firstEpoch);
   }
 

@@ -1,12 +1,13 @@
-package io.signalbox.server.schema.sessions;
+package io.signalbox.server.schema;
 
 import static io.signalbox.server.schema.sessions.ImportLock.State.BEFORE_A_MOVE;
 import static io.signalbox.server.schema.sessions.ImportLock.State.LOADED_EPOCH;
 
-import io.signalbox.server.schema.Tables;
-import io.signalbox.server.schema.WatchRows;
 import io.signalbox.server.schema.keys.TransactionBuilder;
+import io.signalbox.server.schema.sessions.ExpiryIndex;
 import io.signalbox.server.schema.sessions.ExpiryIndex.Heartbeat;
+import io.signalbox.server.schema.sessions.ImportLock;
+import io.signalbox.server.schema.sessions.SessionState;
 import java.util.List;
 import java.util.Optional;
 
