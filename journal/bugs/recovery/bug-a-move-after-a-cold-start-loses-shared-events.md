@@ -1,6 +1,6 @@
-# A move after a cold start lost a listener's shared events
+# A move after a cold start loses a listener's shared events
 
-2027-01-11 · current
+2027-01-10 · current
 
 **Who found it.** A model, trying a stricter checker on fresh seeds: one of 40 with `--cut-over PROMOTION`.
 

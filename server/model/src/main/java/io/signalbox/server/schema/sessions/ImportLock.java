@@ -31,7 +31,8 @@ public final class ImportLock {
    */
   public record State(long loader, long loadedZxid, boolean everLocked) {
     /**
-     * The epoch of a session that was loaded without its watches, or with a limit, until its client comes.
+     * The epoch of a session that was loaded without its watches, or with a limit, until its client
+     * comes.
      */
     public static final long LOADED_EPOCH = 0;
 
