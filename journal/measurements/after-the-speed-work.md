@@ -81,7 +81,19 @@ Another model timed 31ffb120 in turn with 8906c73a, which has the fixes of bugs 
 | The servers' CPU | 115/111/118 | 121/117/112 |
 | As a multiple of the generator's, which follows the host's speed | 1.85/1.86/1.90 | 2.00/1.98/2.00 |
 
-For 0.6 above that multiple is 1.85 to 1.88. **So it is the speed work that costs about 7%.** It also takes back the p99 that the fixes seem to have cost. We did not time its changes apart: the servers' shared cores are the first suspect.
+For 0.6 above that multiple is 1.85 to 1.88. **So it is the speed work that costs about 7%.** It also takes back the p99 that the fixes seem to have cost. The servers' shared cores were the first suspect.
+
+So we timed b86b5359, which has a later day's fixes too, in turn with itself less [that change](../decisions/requests/one-share-for-all-servers.md), at `--rates 100000,140000`.
+
+| | Shared, at 100,000 | Four each | Shared, at 140,000 | Four each |
+|---|---|---|---|---|
+| Stolen cores | 0.13/0.24/0.03 | 0.28/0.09/**5.3** | 0.05/0.72/0.01 | 0.33/0.05/0.69 |
+| The servers' CPU | 117/118/118 | 111/109/128 | 105/108/100 | 108/103/104 |
+| As a multiple of the generator's | 1.99/2.02/2.11 | 1.88/1.89/2.05 | 2.05/2.03/1.99 | 2.08/2.06/1.93 |
+| Write p99 | 23/31/240 | 27/22/1,409 | 328/434/80 | 216/524/1,221 |
+
+**At 100,000, sharing the cores is that cost,** by the two turns that the host left alone. At 140,000 it costs nothing, and neither has the better p99. It is only how `local` lays out one machine, and it gains beside other work, so it stays.
+The later fixes have left the multiple about where it was, though that compares two hosts.
 
 ## Ten minutes at 150,000
 
