@@ -167,7 +167,8 @@ final class DiskFaults {
       trial.note("%s stops writing checkpoints", host(node));
       trial.cluster.loops(node).get("store-checkpoints").stall(Duration.ofHours(1));
     }
-    trial.expectCommitsFor(trial.between(8000, 12_000), NetworkFaults.MAX_GAP);
+    trial.expectCommitsWhileTheOrderLogHasRoom(
+        Duration.ofSeconds(8), trial.between(8000, 12_000), NetworkFaults.MAX_GAP);
     replicas.forEach(trial::kill);
     trial.kill(diligent);
     trial.note("%s gets an empty disk", host(diligent));

@@ -336,6 +336,24 @@ final class Trial {
     } while (simulation.nowNanos() < endNanos);
   }
 
+  /**
+   * The same, for when most replicas write no checkpoint. After the least time commits may stop,
+   * but only if the leader says that its order log has reached its bound.
+   */
+  void expectCommitsWhileTheOrderLogHasRoom(Duration least, Duration duration, Duration maxGap) {
+    long beganNanos = simulation.nowNanos();
+    do {
+      long count = acknowledgedCount();
+      Duration passed = Duration.ofNanos(simulation.nowNanos() - beganNanos);
+      if (!simulation.runUntil(() -> acknowledgedCount() > count, maxGap)) {
+        assertThat(passed).as("the time until commits stopped").isGreaterThanOrEqualTo(least);
+        awaitStatus(
+            "a full order log", it -> it.view().filter(at -> at.leadersLog().isFull()).isPresent());
+        note("the order log is full");
+      }
+    } while (simulation.nowNanos() - beganNanos < duration.toNanos());
+  }
+
   /** Earlier commits may still be answered, however late. None that is sent from now on may be. */
   void expectNoCommitsFor(Duration duration) {
     LongSupplier count = run.acknowledgedCountFromNow();
