@@ -2,7 +2,7 @@
 
 2027-01-10 · current
 
-**It is open, and no fix has been tried.** A model found it while [combining the limits](../../experiments/combining-the-limits.md), which has the steps.
+A model found it while [combining the limits](../../experiments/combining-the-limits.md), which has the steps.
 
 **How it shows.** Warm servers level off in an overload. But once something has kept clients waiting for 2T/3, hundreds leave each second, and that did not end in any run while the load lasted. There are 8,000 or 9,000 sessions with T = 10 s, and each server has one core.
 
@@ -17,9 +17,29 @@
 | The whole store is killed and started | 60,000 | 21,000; 2,300 to 4,600 | 0 |
 | A step with 16,000 sessions, and then a lost rack under 5,000 listeners | 100,000 | 11,000; 150 to 1,600 | 6% of the 8,000 busy sessions and 76 listeners, and more gave up |
 
-**The cause** is a guess from reading, and from the clients' stories: many were welcomed after seconds, and then got no frame at all. Cold code on one core starts it, and a resumption costs far more than the calls that it drops.
-`EventLoop.runIo` reads every ready socket in each turn, and gives the tasks a millisecond unless the turn has read 16 MB or a line waits. Thousands of small calls take long to read and weigh little, so the answers may be left too small a share. We have no profile of a collapse.
+**The cause.** We profiled the third row, with a build that printed each loop's turns and rooms. The reconnects were the least of it.
 
-**A fix to try.** Give the tasks their share by the time that the sockets took. Refuse a call that cannot be answered before its client leaves, so that it hears something.
+- The compiler had a third of the core, and the serving loop 40%.
+- The loop spent 55 to 85% of its time on its sockets, at up to 30,000 reads a second. After each pass its tasks, which make all the answers, got a millisecond or Netty's least of 64 tasks.
+- It ended 700 to 850 batches a second, just enough for 4,000 sessions. Then a probe of the base time cut the room to an eighth, and overdue batches waited like any other. It ended 90 a second, and thousands left at once.
 
-**The test.** There is none yet.
+**The fix.**
+
+- An overdue batch does not wait for room, only for memory.
+- Once the sockets have taken 4 ms of a turn, the tasks get twice as long, up to 60 ms (`TaskShare`).
+- A client that is far behind is read every 500 ms, where it was 250.
+- If a write still cannot begin in time, and its client is too busy to ping, all the client's waiting calls get `OPERATIONTIMEOUT` (`StepQueue.giveUp`). A reconnect would have dropped them too.
+
+| The third row, one run each | Done a second | Left in the first 30 s | Of 50 stock clients |
+|---|---|---|---|
+| Before, for 25 s | 2,400 to 6,300 | 7,924 | 50 times |
+| The first, and up to 500 ms for the tasks | 6,600 to 12,000 | 309 | none |
+| The first three | 9,600 to 18,000 | 31 | none |
+
+With 500 ms for the tasks, turns took most of a second, and a modest client waits for several. The longer rest saves the same reads at no cost to others.
+
+**The cost.** A dead client that was far behind can seem alive for 250 ms longer. An overload with overdue batches has more under way, up to the room's largest size.
+
+**What is left.** ZooKeeper still does about twice as much on cold cores. We did not rerun the other rows. Only ordinary writes are refused in time: reads, long writes, batches that set watches, and clients under an operator's limit wait on.
+
+**The tests** are `BusyCrowdTest` and `TaskShareTest`. Processors cost nothing in virtual time, so the collapse itself has none.

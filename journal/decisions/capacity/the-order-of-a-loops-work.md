@@ -52,6 +52,7 @@ Short batches for all would cost the rate that batches gain. So a waiting batch 
 We first gave only the first queue a deadline. A test in virtual time still had silences of 9 s, because reads that need a second trip wait again, in a lane.
 
 **What stays.** Over syncs of 400 ms, 1,200 deep pipelines that began at once on one loop had a silence of 6.7 s, since the room lets in 285 batches a second until it has grown. Writes that are forwarded to an owner have no deadline there.
+Overdue batches have since been [let past the room](../../bugs/capacity/bug-slow-disks-collapse-a-busy-crowds-rate.md).
 
 ## Restoring watches
 

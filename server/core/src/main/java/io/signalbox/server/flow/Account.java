@@ -75,7 +75,7 @@ public abstract class Account {
   /** Must close the connection, and free at once all that it holds. */
   protected abstract void evict();
 
-  /** When a batch that waits must begin, if its client is to hear something before it gives up. */
+  /** When a batch that waits should end, if its client is to hear something before it gives up. */
   public abstract long deadlineNanos();
 
   /** The frame that {@linkplain #mayDecode was put off} may be decoded inside this call. */
@@ -164,6 +164,21 @@ public abstract class Account {
             start.accept(isCut ? FEW_CALLS : calls);
           });
     }
+  }
+
+  /** About how long its batch of writes will take once it has begun. */
+  public final long expectedWriteNanos() {
+    return writeRoom(isWritePipelined).recentNanos();
+  }
+
+  /** Gives up the turn that it {@linkplain #awaitWrite awaits}, and tells whether it could. */
+  public final boolean giveUpWrite() {
+    if (!(holding().ordinary instanceof Turn turn && turn.isWanted())) {
+      return false;
+    }
+    holding().refund(writeRoom(isWritePipelined), turn.bytes());
+    turn.end();
+    return true;
   }
 
   public final void finishWrite() {
@@ -317,7 +332,8 @@ public abstract class Account {
           }
         };
     Turn turn = new Turn(room, null, bytes, begin);
-    room.await(turn, holding().takeTurn(room, bytes), deadlineNanos(), fewBytes);
+    room.await(
+        turn, holding().takeTurn(room, bytes), deadlineNanos() - room.recentNanos(), fewBytes);
     holding().ordinary = turn;
   }
 

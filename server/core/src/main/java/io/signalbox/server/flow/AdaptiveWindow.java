@@ -47,6 +47,8 @@ final class AdaptiveWindow extends AdmissionWindow {
   /** For how many round trips a modest client is remembered. */
   private static final int ROUNDS_OF_CARE = 256;
 
+  private static final int RECENT_BATCHES = 128;
+
   /** How many a loop has. */
   static final int COUNT = 4;
 
@@ -83,6 +85,7 @@ final class AdaptiveWindow extends AdmissionWindow {
   private boolean isAtFloor;
   private long resizedNanos;
   private long lastTookNanos;
+  private long recentNanos;
   private long roundNanos;
   private int roundBatches;
   private int roundsOfCare;
@@ -114,6 +117,11 @@ final class AdaptiveWindow extends AdmissionWindow {
   @Override
   boolean hasRoom() {
     return super.hasRoom() && heldBytes < quickMaxBytes;
+  }
+
+  @Override
+  boolean hasMemory() {
+    return usedBytes < maxBytes && heldBytes < quickMaxBytes;
   }
 
   /** A few clients that are due need not even wait for work to end. */
@@ -150,6 +158,11 @@ final class AdaptiveWindow extends AdmissionWindow {
     return bytes * Math.clamp(2 * (capacityBytes - usedBytes), 0, capacityBytes) / capacityBytes;
   }
 
+  /** About how long a batch that begins now will take. */
+  long recentNanos() {
+    return recentNanos;
+  }
+
   void noteModest() {
     roundsOfCare = ROUNDS_OF_CARE;
   }
@@ -159,6 +172,7 @@ final class AdaptiveWindow extends AdmissionWindow {
     long tookNanos = Math.max(1, nowNanos - beganNanos);
     roundNanos += tookNanos;
     roundBatches++;
+    recentNanos += (Math.min(tookNanos, OUTAGE_NANOS) - recentNanos) / RECENT_BATCHES;
     if (baseTime.beginsSecond(nowNanos) && probe == null && nanosBeforeLull == 0) {
       probeIfDue(tookNanos);
     }

@@ -13,6 +13,7 @@ import java.util.Queue;
  *
  * <p>A round of many long batches can take longer than a client waits. So a session's turn also has
  * a deadline. While any has passed, those go first every other time, and all batches are cut short.
+ * Nor do those wait for room, which is sized for speed, as long as there is memory for them.
  */
 sealed class AdmissionWindow permits AdaptiveWindow {
   private final Loop loop;
@@ -38,6 +39,11 @@ sealed class AdmissionWindow permits AdaptiveWindow {
 
   boolean hasRoom() {
     return usedBytes < capacityBytes;
+  }
+
+  /** Whether the heap could take more than there is room for. */
+  boolean hasMemory() {
+    return false;
   }
 
   final boolean isOpen() {
@@ -91,10 +97,14 @@ sealed class AdmissionWindow permits AdaptiveWindow {
   }
 
   private void scheduleStart() {
-    if (isOpen() && hasWaiting()) {
+    if (!isStartScheduled && hasWaiting() && mayStart()) {
       isStartScheduled = true;
       loop.execute(startWaiting);
     }
+  }
+
+  private boolean mayStart() {
+    return hasRoom() || (hasMemory() && hasOverdue());
   }
 
   private boolean hasOverdue() {
@@ -105,14 +115,18 @@ sealed class AdmissionWindow permits AdaptiveWindow {
   }
 
   private void startWaiting() {
-    while (hasRoom() && waiting.peek() instanceof Turn fairest) {
+    while (mayStart() && waiting.peek() instanceof Turn fairest) {
       if (!fairest.isWanted()) {
         waiting.remove();
         continue;
       }
       boolean isHurried = hasOverdue() && waiting.size() > 1;
-      wasOverdueLast = isHurried && !wasOverdueLast;
+      wasOverdueLast = isHurried && (!wasOverdueLast || !hasRoom());
       Turn turn = (wasOverdueLast ? byDeadline : waiting).remove();
+      if (wasOverdueLast && waiting.size() > 2 * byDeadline.size() + 2) {
+        // Without room, none of those that have begun would ever come up.
+        waiting.removeIf(it -> !it.isWanted());
+      }
       if (isHurried) {
         turn.cutShort();
       }

@@ -14,6 +14,9 @@ public enum Lane {
   /** A reconnected client gets no event until this is done, and waits for 2T/3 at most. */
   RESUBSCRIPTION(2, 2000, 512, 2048),
 
+  /** A session's own upkeep, during which it begins no call and hears nothing. */
+  CHORES(1, 2000, 512, 2048),
+
   /**
    * All the reading and writing by which a reconnected session takes over its watches, or replays a
    * page of its log. A piece is {@link #ROWS_A_PIECE} of those. It takes far longer than a

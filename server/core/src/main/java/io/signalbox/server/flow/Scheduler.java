@@ -36,6 +36,9 @@ public final class Scheduler {
    */
   private static final long HEAP_BYTES_FOR_FULL_ROOMS = 512 << 20;
 
+  /** With more of the heap, pipelines may have so many times their room over a slow store. */
+  private static final int MAX_FULL_ROOMS = 4;
+
   /** That leaves room for some thirty writes. */
   private static final long LEAST_HEAP_BYTES = 32 << 20;
 
@@ -125,9 +128,10 @@ public final class Scheduler {
     this.readPipelines =
         new AdaptiveWindow(
             loop, wallClock, 2, new Sizes(first, unit, unit), reads, () -> usualNanos / 2);
+    long heaps = Math.clamp(heapBytes / HEAP_BYTES_FOR_FULL_ROOMS, 1, MAX_FULL_ROOMS);
+    var pipelines = new Sizes(first, 4 * unit, 4 * unit * heaps);
     this.writePipelines =
-        new AdaptiveWindow(
-            loop, wallClock, 3, new Sizes(first, 4 * unit, 4 * unit), writes, () -> usualNanos);
+        new AdaptiveWindow(loop, wallClock, 3, pipelines, writes, () -> usualNanos);
     this.bulk = new AdmissionWindow(loop, Long.MAX_VALUE);
   }
 

@@ -35,12 +35,12 @@ public abstract class CallInbox extends Outbox {
   private static final int MIN_CALLS_TO_REST = MIN_FRAMES_OF_A_REST * RESTS_A_WAIT;
 
   /** A dead client can seem alive for this long. */
-  private static final long MAX_REST_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long MAX_REST_NANOS = Duration.ofMillis(500).toNanos();
 
   /** To answer so many takes a few hundred microseconds. */
-  private static final int MAX_REFUSALS_AT_ONCE = 1024;
+  static final int MAX_REFUSALS_AT_ONCE = 1024;
 
-  private static final Reply NO_ROOM = Reply.refusal(ErrorCode.OPERATION_TIMEOUT);
+  static final Reply NO_ROOM = Reply.refusal(ErrorCode.OPERATION_TIMEOUT);
 
   private @Nullable Backlog backlog;
 

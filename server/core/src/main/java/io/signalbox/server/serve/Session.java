@@ -245,6 +245,8 @@ public final class Session extends StepQueue implements CallHandler {
     if (!(call.request() instanceof Request.Read || call.request() instanceof Request.Write)) {
       serveOther(call);
       return;
+    } else if (refusesOldest(call)) {
+      return;
     }
     ReadAhead.Rows rows = hasReadAhead ? router.readAhead().claim(id, call) : null;
     hasReadAhead = false;
@@ -309,7 +311,7 @@ public final class Session extends StepQueue implements CallHandler {
       if (calls.size() > 1) {
         batching.noteBegun(cursor());
       }
-      writing.start(subscribing(unstored), early);
+      writing.start(subscribing(unstored), early, asked.isEmpty());
       return;
     }
     ReadingStep reading = begin(new ReadingStep(this, calls));

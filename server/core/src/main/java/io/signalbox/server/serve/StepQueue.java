@@ -39,6 +39,9 @@ abstract class StepQueue {
   /** The same for the last that has ended. */
   private long seenCalls;
 
+  /** So many of its connection's calls must be answered before a read or a write is served. */
+  private long refusedCalls;
+
   private boolean isIdle = true;
 
   StepQueue(Connection connection) {
@@ -194,6 +197,55 @@ abstract class StepQueue {
     connection.showChecks(request, reply);
     connection.answer(
         zxid, Watch.isNamedBy(request) ? watcher().answer(request, zxid, reply) : reply);
+  }
+
+  /**
+   * Gives up the oldest step, a write that still waits for its turn, if its client would otherwise
+   * leave. All its calls are then refused, as a reconnect would drop them, but at far less cost.
+   * Tells whether it could.
+   */
+  final boolean giveUp(Step step) {
+    if (second == null
+        && connection.isReady()
+        && !mayLiveByPongs()
+        && connection.limiter() == null
+        && !watcher().isReplaying()
+        && !connection.wouldHoldReply(connection.nowNanos())
+        && connection.giveUpWrite()) {
+      refusedCalls = connection.answeredCalls() + 1;
+      requireFreshStep();
+      finish(step);
+      return true;
+    }
+    return false;
+  }
+
+  /** A client pings once it has sent nothing for a while, and a pong may pass its calls. */
+  private boolean mayLiveByPongs() {
+    int timeoutMillis = connection.lease().timeoutMillis();
+    return connection.owesPong()
+        || connection.heardNanos() - connection.sentNanos()
+            < Deadlines.lastChance(timeoutMillis) - Deadlines.ping(timeoutMillis);
+  }
+
+  /** Refuses some of the calls that a step has {@linkplain #giveUp left}, if the oldest is one. */
+  final boolean refusesOldest(Call oldest) {
+    if (connection.answeredCalls() >= refusedCalls || watcher().isReplaying()) {
+      return false;
+    }
+    refusedCalls =
+        connection.answeredCalls() + connection.callCount() + connection.backloggedFrames();
+    Step step = beginAlone(oldest);
+    for (int left = CallInbox.MAX_REFUSALS_AT_ONCE;
+        left > 0
+            && connection.nextCall() instanceof Call call
+            && (call.request() instanceof Request.Read || call.request() instanceof Request.Write);
+        left--) {
+      connection.serving.accounts().noteRefused();
+      answer(call, watcher().zxidOfRefusal(), CallInbox.NO_ROOM);
+    }
+    context.loop().execute(() -> finish(step));
+    return true;
   }
 
   /** Ends the oldest step without a look at the store. */

@@ -1,24 +1,32 @@
 package io.signalbox.server.serve;
 
 import io.signalbox.protocol.Call;
+import io.signalbox.runtime.Loop;
 import io.signalbox.server.txn.EarlyTrip;
 import io.signalbox.server.write.BatchResult;
 import io.signalbox.server.write.Batching;
 import io.signalbox.server.write.LivenessHint;
 import io.signalbox.server.write.WriteBatch;
 import io.signalbox.server.write.WriteListener;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A step that commits a write batch. */
 class WritingStep extends Step implements WriteListener {
+  /** However late it is, a step waits for this part of half its session's timeout. */
+  private static final int LEAST_WAITS = 8;
+
   private final Session session;
 
   /** Whether it takes a turn among the loop's writes, as the oldest step does. */
   private final boolean hasTurn;
 
   private int parity;
+
+  /** Null unless it waits for its turn, and may give that up. */
+  private Loop.@Nullable Timer patience;
 
   WritingStep(Session session, List<Call> calls, boolean hasTurn) {
     super(calls);
@@ -43,18 +51,51 @@ class WritingStep extends Step implements WriteListener {
    * Starts the oldest step, as soon as there is room for it.
    *
    * @param early has set out for its rows, unless it is null
+   * @param mayGiveUp whether nothing has been done for its calls yet
    */
-  final void start(WriteBatch.Upkeep upkeep, @Nullable EarlyTrip early) {
+  final void start(WriteBatch.Upkeep upkeep, @Nullable EarlyTrip early, boolean mayGiveUp) {
     int bytes = Batching.weightBytes(calls);
     int nodes = Batching.namedNodes(calls);
     if (session.connection.tryWrite(calls.size(), nodes, bytes)) {
       submit(upkeep, early);
     } else {
+      if (mayGiveUp) {
+        giveUpInTime();
+      }
       session.connection.awaitWrite(calls.size(), nodes, bytes, count -> submitLate(count, upkeep));
     }
   }
 
+  /** Its client leaves after a silence of two thirds of its timeout, and some batches are slow. */
+  private void giveUpInTime() {
+    Connection connection = session.connection;
+    long sentNanos = connection.sentNanos();
+    long halfNanos = connection.lease().timeoutNanos() / 2;
+    long leftNanos =
+        sentNanos + halfNanos - connection.expectedWriteNanos() - connection.nowNanos();
+    Runnable look =
+        () -> {
+          endPatience();
+          if (connection.isOpen()
+              && (connection.sentNanos() != sentNanos || !session.giveUp(this))) {
+            giveUpInTime();
+          }
+        };
+    Duration wait = Duration.ofNanos(Math.max(leftNanos, halfNanos / LEAST_WAITS));
+    patience = session.context.loop().schedule(wait, look);
+    connection.whenClosed(this::endPatience);
+  }
+
+  private void endPatience() {
+    if (patience != null) {
+      patience.cancel();
+      patience = null;
+      session.connection.whenClosed(null);
+    }
+  }
+
   private void submitLate(int count, WriteBatch.Upkeep upkeep) {
+    endPatience();
     keepFirst(count);
     session.connection.charge(StageMarks.ADMISSION, session.connection.nowNanos());
     submit(upkeep, null);

@@ -20,13 +20,20 @@ final class PartingNote implements UnitOfWork {
   private final Watch anchor;
   private final long minVersion;
   private final Consumer<TransactionBuilder> note;
+  private final Runnable over;
   private int attempts;
 
-  PartingNote(long session, Watch anchor, long minVersion, Consumer<TransactionBuilder> note) {
+  PartingNote(
+      long session,
+      Watch anchor,
+      long minVersion,
+      Consumer<TransactionBuilder> note,
+      Runnable over) {
     this.session = session;
     this.anchor = anchor;
     this.minVersion = minVersion;
     this.note = note;
+    this.over = over;
   }
 
   @Override
@@ -53,5 +60,12 @@ final class PartingNote implements UnitOfWork {
   }
 
   @Override
-  public void done(long version) {}
+  public void done(long version) {
+    over.run();
+  }
+
+  @Override
+  public void dropped() {
+    over.run();
+  }
 }

@@ -68,10 +68,10 @@ final class SessionUpdate implements UnitOfWork {
 
   /** Takes a version that shows the connection attached, and gives one that includes this. */
   void commit(long version, LongConsumer done) {
-    commit(version, done, context.transactionRunner()::submit);
+    commit(version, done, work -> context.transactionRunner().submit(Lane.CHORES, "", work));
   }
 
-  /** The same, in its client's turn and not behind the server's upkeep. */
+  /** The same, in its client's turn and not behind other sessions' chores. */
   void commitForACall(long version, LongConsumer done) {
     String name = "session " + session;
     commit(

@@ -62,6 +62,9 @@ public final class SpentWatchesKeeper {
   private long attachedZxid = Long.MAX_VALUE;
   private Stage stage;
 
+  /** One at a time, or they would pile up without end over a slow store. */
+  private boolean isTallying;
+
   public SpentWatchesKeeper(Watcher watcher) {
     this.watcher = watcher;
     this.context = watcher.context;
@@ -152,6 +155,7 @@ public final class SpentWatchesKeeper {
     long progress = watches.progress();
     if (progress == seenProgress
         && progress != talliedProgress
+        && !isTallying
         && isOfUse()
         && context.loop().nowNanos() - nextAllowedNanos >= 0) {
       talliedProgress = progress;
@@ -202,7 +206,11 @@ public final class SpentWatchesKeeper {
       long session = connection.session();
       Consumer<TransactionBuilder> note =
           into -> context.tables().unconfirmed().noteTally(session, tally, into);
-      context.transactionRunner().submit(new PartingNote(session, anchor, client.cursor(), note));
+      isTallying = true;
+      Runnable over = () -> isTallying = false;
+      context
+          .transactionRunner()
+          .submit(new PartingNote(session, anchor, client.cursor(), note, over));
     }
   }
 }
