@@ -37,6 +37,24 @@ class WatchedMultiTest {
     assertThat(watchers).allMatch(it -> it.events().size() == NODES);
   }
 
+  /** Their deposits would make it too large, though 0.6 took it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 8000})
+  void aWholeRequestOfLongPathsIsCreatedAtOnce(int chars) {
+    Client client = rig.connect(0);
+    client.must(create("/d", PERSISTENT));
+    List<Client> watchers = IntStream.range(0, 3).mapToObj(_ -> rig.connect(1)).toList();
+    watchers.forEach(it -> it.must(Client.addWatch("/d", true)));
+    int count = 1_040_000 / (chars + 50);
+    String prefix = "/d/" + "n".repeat(chars - 6);
+
+    client.call(multi(Client.times(count, i -> create(prefix + i, PERSISTENT))));
+    rig.runFor(Duration.ofSeconds(1));
+
+    assertThat(client.call(Client.exists("/d", false)).stat().getNumChildren()).isEqualTo(count);
+    assertThat(watchers).allMatch(it -> it.events().size() == count);
+  }
+
   private static String path(int number) {
     return "/d/" + "n".repeat(250) + number;
   }

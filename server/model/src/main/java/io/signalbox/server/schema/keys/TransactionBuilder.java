@@ -13,7 +13,9 @@ import io.signalbox.server.schema.events.BackupChangeLog;
 import io.signalbox.server.schema.nodes.NodeCounts;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,11 @@ public final class TransactionBuilder {
   private long writtenBytes;
   private boolean grows;
   private boolean isOversized;
+
+  /** Those of the mutations that it can do without, and their part of its size. */
+  private List<Mutation> dispensable = List.of();
+
+  private long dispensableBytes;
 
   /** What it leaves in the store besides nodes. */
   private long leftBytes;
@@ -128,7 +135,7 @@ public final class TransactionBuilder {
   }
 
   public boolean fits() {
-    return !isOversized && sizeBytes <= Limits.MAX_TRANSACTION_BYTES;
+    return !isOversized && sizeBytes - dispensableBytes <= Limits.MAX_TRANSACTION_BYTES;
   }
 
   public void dependOn(Key key) {
@@ -152,6 +159,14 @@ public final class TransactionBuilder {
     int bytes = mutation.sizeBytes();
     sizeBytes += bytes;
     writtenBytes += bytes;
+  }
+
+  /** A transaction that is too large only by such mutations goes without all of them. */
+  public void addIfRoom(Mutation mutation) {
+    add(mutation);
+    dispensable = dispensable.isEmpty() ? new ArrayList<>() : dispensable;
+    dispensable.add(mutation);
+    dispensableBytes += mutation.sizeBytes();
   }
 
   /** Any stripe will do, so all of a transaction's changes go to the first that it names. */
@@ -250,6 +265,15 @@ public final class TransactionBuilder {
 
   public Transaction toTransaction(long readVersion, int slots) {
     return new Transaction(
-        readVersion, keys, ranges, mutations, slots, !grows, isDeferrable(), isLastResort());
+        readVersion, keys, ranges, fitted(), slots, !grows, isDeferrable(), isLastResort());
+  }
+
+  private List<Mutation> fitted() {
+    if (sizeBytes <= Limits.MAX_TRANSACTION_BYTES) {
+      return mutations;
+    }
+    Set<Mutation> left = Collections.newSetFromMap(new IdentityHashMap<>());
+    left.addAll(dispensable);
+    return mutations.stream().filter(it -> !left.contains(it)).toList();
   }
 }

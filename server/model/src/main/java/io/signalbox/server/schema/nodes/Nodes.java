@@ -379,7 +379,7 @@ public final class Nodes {
       into.add(versionstamps.set(key, identity.czxid(), value));
       int deposit = depositBytes(Keyspace.pathBytes(key), after);
       if (deposit > 0) {
-        into.add(new Mutation.Set(key.withLastByte(Keyspace.DEPOSIT), new byte[deposit]));
+        into.addIfRoom(new Mutation.Set(key.withLastByte(Keyspace.DEPOSIT), new byte[deposit]));
       }
     }
     if (!after.sharesContentWith(before)) {
