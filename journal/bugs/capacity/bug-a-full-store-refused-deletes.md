@@ -41,6 +41,6 @@ A session with two ephemerals of 450 bytes [takes 2.1 kB](bug-a-crowd-of-session
 The guide gives 3 million znodes on six nodes 3.6 GB each. There a node holds half of the sessions, so the tenth has room for a second fleet three times over. With 24 GB on three nodes it holds 730,000.
 
 **Cost.** Such a znode takes its path twice, as an ephemeral always has, and its create or `setACL` has one more mutation. So a backup of 0.6 with long paths needs more room when it is restored.
-Znodes that 0.6 made have no deposit until their ACL is set. Their deletes are taken all the same, and can still grow a store.
+Znodes that 0.6 made have no deposit until their ACL is set, nor have those of [a multi that had no room for any](bug-deposits-made-a-multi-too-large.md). Their deletes are taken all the same, and can still grow a store.
 
 **Tests.** `OverfullStoreTest.everyDeleteIsTakenAndLeavesLessThanItFrees` has the allowance of 0.5 again, with groups counted as the store does. `soDoThoseThatHaveAWatcherEach` demands every delete and every event, and allows 4.6% where it allowed 25%.
