@@ -35,11 +35,17 @@ A model found it while [combining the limits](../../experiments/combining-the-li
 | Before, for 25 s | 2,400 to 6,300 | 7,924 | 50 times |
 | The first, and up to 500 ms for the tasks | 6,600 to 12,000 | 309 | none |
 | The first three | 9,600 to 18,000 | 31 | none |
+| As it landed, with the fix for slow disks | 8,000 to 9,600 | 460 | none |
 
+We do not know whether the last two rows differ by chance or by the code. The last run had no refusal.
 With 500 ms for the tasks, turns took most of a second, and a modest client waits for several. The longer rest saves the same reads at no cost to others.
 
 **The cost.** A dead client that was far behind can seem alive for 250 ms longer. An overload with overdue batches has more under way, up to the room's largest size.
+One server on three cores did 93,000, 108,000 and 90,000 small sets a second before, and 98,000, 87,000 and 86,000 after, in alternate runs of 10 s. That is too noisy to rule out a loss of some percent.
 
-**What is left.** ZooKeeper still does about twice as much on cold cores. We did not rerun the other rows. Only ordinary writes are refused in time: reads, long writes, batches that set watches, and clients under an operator's limit wait on.
+**What is left.** ZooKeeper still does two or three times as much on cold cores. We did not rerun the other rows. Only ordinary writes are refused in time: reads, long writes, batches that set watches, and clients under an operator's limit wait on.
+
+**A seed.** On an earlier state of this change, `simulate --seed 12 --with LIMITS,SLOW_LOG,SLOW_LISTENER,COMBINED` had a lock go at T + 5.4 s, with T = 1.5 s. A conflict spared the session 2.8 s after its last frame, and the next attempt came 3 s later.
+That fits a held heartbeat, which lasts for `ExpiryIndex.LEAST_LIFE` from its commit. The cleanup then met an unknown outcome and a conflict. This change touches none of that. The seed passed on the code that landed, with no fix for it.
 
 **The tests** are `BusyCrowdTest` and `TaskShareTest`. Processors cost nothing in virtual time, so the collapse itself has none.

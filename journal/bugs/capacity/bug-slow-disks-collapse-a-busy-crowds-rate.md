@@ -33,11 +33,13 @@ A model found it while [combining the limits](../../experiments/combining-the-li
 | Overdue batches pass | 1,200 | 270 to 520 |
 | And are overdue sooner | 1,400 to 2,700 | 230 to 540 |
 | And chores have their lane | 4,800 to 5,600 | 65 to 140 |
+| As it landed, on servers that were behind before the disks slowed | 3,700 to 5,200 | 90 to 185 |
 
 A turn that began by its deadline stayed in the fair queue until it came up there. Without room it never would, and the queue grew by hundreds a second, so it is now swept.
 
 **Not chosen.** A higher bound for the base time would let the room grow by itself. But a probe on starved cores found 450 ms over a quick store, so its target would grow too.
 
-**What is left.** Clients still leave. A batch that has begun cannot be refused, and the slowest took 4 to 10 s, with much of that spent on contended znodes. Long writes have no deadline at all.
+**What is left.** Clients still leave, and the refusals showed no gain in that run. We did not rerun the rows with TLS, in which sessions had expired.
+A batch that has begun cannot be refused, and the slowest took 4 to 10 s, with much of that spent on contended znodes. Long writes have no deadline at all.
 
 **The test** is `BusyCrowdTest`, where the one for long writes is expected to fail.
