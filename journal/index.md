@@ -10,15 +10,15 @@ If you are new here, begin with [the twenty to read first](read-first.md).
 | architecture | The goals, the store contract, the keys and the modules | [12](#decisions-architecture) |  |
 | store | Raft, replication, disks and FoundationDB | [33](#decisions-store) | [67](#bugs-store) |
 | requests | The read and write paths, contention and their speed | [38](#decisions-requests) | [18](#bugs-requests) |
-| sessions | Handshakes, heartbeats, expiry, ephemerals and locks | [28](#decisions-sessions) | [63](#bugs-sessions) |
+| sessions | Handshakes, heartbeats, expiry, ephemerals and locks | [28](#decisions-sessions) | [64](#bugs-sessions) |
 | watches | Subscriptions, events and catching up after a reconnect | [26](#decisions-watches) | [62](#bugs-watches) |
 | clients | The wire protocol and the client libraries | [7](#decisions-clients) | [29](#bugs-clients) |
-| capacity | Overload, memory, quotas and a full store | [17](#decisions-capacity) | [42](#bugs-capacity) |
+| capacity | Overload, memory, quotas and a full store | [17](#decisions-capacity) | [43](#bugs-capacity) |
 | security | ACLs, authentication, TLS and the audit log | [8](#decisions-security) | [13](#bugs-security) |
 | recovery | Backup, restore, the archive and the standby | [17](#decisions-recovery) | [63](#bugs-recovery) |
 | migration | Import, export and planned moves | [7](#decisions-migration) | [29](#bugs-migration) |
 | operations | Installing, upgrading, monitoring and the commands | [27](#decisions-operations) | [41](#bugs-operations) |
-| testing | The simulator, the checkers and the benchmark | [29](#decisions-testing) | [9](#bugs-testing) |
+| testing | The simulator, the checkers and the benchmark | [29](#decisions-testing) | [10](#bugs-testing) |
 
 The [measurements](#measurements) and the [experiments](#experiments) are not divided by area.
 
@@ -469,6 +469,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [Events kept a client on a stuck connection](bugs/sessions/bug-events-kept-a-client-on-a-stuck-connection.md)
 - 2027-01-10 [Long writes to a busy server lie unread until their sessions expire](bugs/sessions/bug-long-writes-lie-unread-until-their-sessions-expire.md)
 - 2027-01-10 [Restoring watches starved the handshakes behind them](bugs/sessions/bug-restoring-watches-starved-handshakes.md)
+- 2027-01-10 [Sets under a quota made a lock late on slow disks](bugs/sessions/bug-sets-under-a-quota-made-a-lock-late.md)
 
 ## Bugs: watches
 
@@ -611,6 +612,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [Short unsent frames filled the heap](bugs/capacity/bug-short-unsent-frames-filled-the-heap.md)
 - 2027-01-10 [Slow disks collapse the rate of a busy crowd, and its clients leave](bugs/capacity/bug-slow-disks-collapse-a-busy-crowds-rate.md)
 - 2027-01-10 [Under a limit, one restart kept idle caches reconnecting for good](bugs/capacity/bug-a-limit-kept-caches-reconnecting.md)
+- 2027-01-11 [Deposits made a multi too large](bugs/capacity/bug-deposits-made-a-multi-too-large.md)
 
 ## Bugs: security
 
@@ -781,6 +783,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [A test raced a drain that had no clients](bugs/testing/bug-a-test-raced-a-drain-without-clients.md)
 - 2027-01-10 [Two defects at the seams planted nothing](bugs/testing/bug-two-seam-defects-planted-nothing.md)
 - 2027-01-10 [Two tests of resumption passed by luck](bugs/testing/bug-two-resumptions-were-lucky.md)
+- 2027-01-11 [A fault test outlasted the order log's bound](bugs/testing/bug-a-fault-test-outlasted-the-order-logs-bound.md)
 
 ## Measurements
 
@@ -870,6 +873,9 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [Combining the limits](experiments/combining-the-limits.md)
 - 2027-01-10 [Following the new guides](experiments/following-the-new-guides.md)
 - 2027-01-10 [Racing a few clients, and a slow delete that stopped its server](experiments/racing-a-few-clients.md)
+- 2027-01-10 [Racing the early cleanups](experiments/racing-the-early-cleanups.md)
 - 2027-01-10 [Testing the servers of 0.6](experiments/testing-the-servers-of-0.6.md)
 - 2027-01-10 [Trying to break the fixes of 0.6](experiments/trying-to-break-the-fixes-of-0-6.md)
 - 2027-01-10 [Trying to break the store's new start and catching up](experiments/breaking-the-new-start.md)
+- 2027-01-11 [Breaking the fixes of the store](experiments/breaking-the-fixes-of-the-store.md)
+- 2027-01-11 [Breaking the shared folds, late logins and the reserve of watches](experiments/breaking-folds-late-logins-and-the-reserve.md)
