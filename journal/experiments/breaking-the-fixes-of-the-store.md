@@ -22,3 +22,6 @@ No acknowledged write was lost, and no answer was wrong. One fix had bred a bug:
 - In the run of 49 s, a peer took 35 s to search a recycled segment for records, as 0.6 does too. The values were arrays of small numbers, which pass for headers, and the JVM had only its first compiler. With both compilers, a lone node started no slower on such values than on random ones. We did not check that it had a recycled segment.
 
 **The changed tests** are as strict as before or stricter, and so are those of the speed work. The checker has one new allowance: from a history's first limit to its end, a call may get `OPERATIONTIMEOUT` if a delete or a close waits behind it. No older run declares a limit.
+
+[The test of hung checkpoints](../bugs/testing/bug-a-fault-test-outlasted-the-order-logs-bound.md) was itself wrong, since it demanded commits past a bound at which `FullOrderLogTest` demands that they stop. Its replacement gave the log 30 s to become full, so a stall with another cause could have passed if the log filled afterwards.
+The log must now be full when the 4 s without a commit are over. That fault's ten cases pass so. Between 8 and 12 s, the test no longer notices a log that fills sooner than it used to.

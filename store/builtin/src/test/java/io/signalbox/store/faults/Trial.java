@@ -347,8 +347,9 @@ final class Trial {
       Duration passed = Duration.ofNanos(simulation.nowNanos() - beganNanos);
       if (!simulation.runUntil(() -> acknowledgedCount() > count, maxGap)) {
         assertThat(passed).as("the time until commits stopped").isGreaterThanOrEqualTo(least);
-        awaitStatus(
-            "a full order log", it -> it.view().filter(at -> at.leadersLog().isFull()).isPresent());
+        assertThat(status().view().filter(it -> it.leadersLog().isFull()))
+            .as("a full order log, since commits have stopped")
+            .isPresent();
         note("the order log is full");
       }
     } while (simulation.nowNanos() - beganNanos < duration.toNanos());
