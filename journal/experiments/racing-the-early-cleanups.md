@@ -19,6 +19,6 @@ No check failed but the deadline in the older bug, and once the script's own, wh
 
 **What this does not show.** The paused proxy should make commits hang while others pass, but no metric counts the copies, so none was seen. No quota was ever wrong at the first look, and none was large enough for a walk of over 5 s.
 
-**A lead, from reading.** Once a copy has been sent, every abort is reported as an unknown outcome. So if each attempt of one cleanup is passed by other commits, it never counts a conflict, and never stops depending on new watches. That needs a store that is always slow with just those commits.
+**A lead, from reading,** which [proved right](../bugs/sessions/bug-a-cleanup-that-was-sent-again-counted-no-conflict.md). Once a copy has been sent, every abort is reported as an unknown outcome. So if each attempt of one cleanup is passed by other commits, it never counts a conflict, and never stops depending on new watches. That needs a store that is always slow with just those commits.
 
 **The changed tests** are as strict as before. Two lost only their marks as expected failures. `CleanupMemoryTest` holds ten commits of a session for one, with the same bound, and an eleventh copy could only make it read more.

@@ -135,6 +135,9 @@ public final class SessionTermination implements UnitOfWork {
   /** Attempts that would end the live session, and are not known to have been aborted. */
   private int endingAttempts;
 
+  /** If so, a conflict may have aborted only one copy of an attempt. */
+  private boolean wasInDoubt;
+
   private @Nullable Progress progress;
 
   /** What the latest attempt does, for the audit log once it has committed. */
@@ -396,9 +399,10 @@ public final class SessionTermination implements UnitOfWork {
       deleter.cancel();
       deleter = null;
     }
+    wasInDoubt |= failure instanceof Outcome.Unknown;
     if (failure == Outcome.Aborted.CONFLICT) {
       hasConflicted = true;
-      endingAttempts -= endsSession() ? 1 : 0;
+      endingAttempts -= endsSession() && !wasInDoubt ? 1 : 0;
     }
   }
 

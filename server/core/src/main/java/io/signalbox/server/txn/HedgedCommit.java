@@ -64,13 +64,18 @@ final class HedgedCommit {
             });
   }
 
-  /** One may have been aborted by another that has committed, or be followed by one that does. */
+  /**
+   * One may have been aborted by another that has committed, or be followed by one that does, so
+   * the work hears of a doubt. The abort still counts, or the next attempt would fail the same way.
+   */
   private void end(Outcome outcome) {
     if (!hasEnded) {
       hasEnded = true;
       timer.cancel();
-      group.end(
-          copies == 1 || outcome instanceof Outcome.Committed ? outcome : new Outcome.Unknown());
+      if (copies > 1 && outcome instanceof Outcome.Aborted) {
+        work.failed(new Outcome.Unknown());
+      }
+      group.end(outcome);
     }
   }
 }
