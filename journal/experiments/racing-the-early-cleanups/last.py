@@ -42,7 +42,7 @@ async def must(*fs):
     for e, _ in await asyncio.gather(*fs): assert e == 0, e
 async def until(t): await asyncio.sleep(max(0, t - now()))
 G = asyncio.gather
-async def play(c, no, n=300, each=10, t=6, disk=0, back=.3, lo=1.0, hi=2.2, sets=1, acls=0, quota=1, watch=1, fault='', at=1.5, close=0, pad=0, dirs=8, hot=0, data=3, boxes=0):
+async def play(c, no, n=300, each=10, t=6, disk=0, back=.3, lo=1.0, hi=2.2, sets=1, acls=0, quota=1, watch=1, fault='', at=1.5, close=0, pad=0, dirs=8, hot=0, data=3, boxes=0, limits=0):
     ports, root, bad = [2181, 2182, 2183], '/r%d' % no, collections.defaultdict(list)
     safe = ports[:2] if 'server' in fault else ports
     pool = [await Client().open(safe[i % len(safe)]) for i in range(6)]; a, steady = pool[0], pool[1]
@@ -92,6 +92,12 @@ async def play(c, no, n=300, each=10, t=6, disk=0, back=.3, lo=1.0, hi=2.2, sets
         while now() < end + 3 * bool(hot):
             p = random.choice(mine)
             await (w.call(7, S(p) + ACL(random.choice([31, 23])) + P('>i', -1)) if acl else w.call(5, S(p) + S('y' * random.randrange(200)) + P('>i', -1))); await asyncio.sleep(.01)
+    async def relimit():
+        w = await Client().open(random.choice(safe)); pool.append(w); await until(t0 - 1); node = S(q + '/zookeeper_limits')
+        while now() < end:
+            text = 'count=%d,bytes=900000000' % random.randrange(10**6, 10**7)
+            if limits == 1: await must(w.call(5, node + S(text) + P('>i', -1)))
+            else: await must(w.call(2, node + P('>i', -1))); await must(w.create(q + '/zookeeper_limits', 0, text))
     closes = [0]
     async def closer():
         await until(t0 - 1)
@@ -104,7 +110,7 @@ async def play(c, no, n=300, each=10, t=6, disk=0, back=.3, lo=1.0, hi=2.2, sets
             while now() < end - 1: c.kill(node, how=signal.SIGSTOP); await asyncio.sleep(.9); c.kill(node, how=signal.SIGCONT); await asyncio.sleep(.05)
         elif how == 'kill': c.processes[node].kill(); await asyncio.sleep(3); c.start(node)
         else: c.kill(node, how=signal.SIGSTOP); await asyncio.sleep(float(how)); c.kill(node, how=signal.SIGCONT)
-    await G(*map(come, owners), *([one_shots(w) for w in pool[3:6]] + [poll(steady)] + [listener() for _ in range(4)] if watch else []), *[meddle(0) for _ in range(sets)], *[meddle(1) for _ in range(acls)], hurt(), closer())
+    await G(*map(come, owners), *([one_shots(w) for w in pool[3:6]] + [poll(steady)] + [listener() for _ in range(4)] if watch else []), *[meddle(0) for _ in range(sets)], *[meddle(1) for _ in range(acls)], *[relimit() for _ in range(bool(limits))], hurt(), closer())
     dead = [p for p in owner if not owner[p].alive]
     while any((2, p) not in steady.events for p in dead) and now() < t0 + 25: await asyncio.sleep(.2)
     cpu = cpu_since(before); [c.slow_disk(s, 0) for s in c.stores]; await asyncio.sleep(1); await G(*[w.call(9, S('/')) for w in pool]); await G(*[w.exists('/') for w in pool])

@@ -123,6 +123,30 @@ class EarlyCleanupTest {
     assertThat(QuotaTest.usageOf("/q", setter)).isEqualTo("count=1,bytes=0");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 400})
+  void soDoesOneWhoseQuotaIsBeingSet(int startMillis) {
+    rig.runFor(ofMillis(startMillis));
+    Client setter = rig.connect(0);
+    Client owner = rig.connect(0);
+    owner.must(create("/q", PERSISTENT), create("/q/lock", EPHEMERAL));
+    setter.must(QuotaTest.quotaOn("/q", "count=100"));
+    rig.store.setSyncTime(ofMillis(500));
+    rig.store.letFreshVersionsAwaitSyncs();
+    die(List.of(owner));
+
+    for (int limit = 101;
+        limit < 1100 && !rig.keys(it -> it.startsWith("c/q\\x00")).isEmpty();
+        limit++) {
+      setter.send(set("/zookeeper/quota/q/zookeeper_limits", "count=" + limit));
+      rig.runFor(ofMillis(20));
+    }
+
+    assertThat(rig.now().minus(owner.lastSent)).isBetween(TIMEOUT, TIMEOUT.plusSeconds(5));
+    rig.runFor(ofSeconds(30));
+    assertThat(QuotaTest.usageOf("/q", rig.connect(0))).isEqualTo("count=1,bytes=0");
+  }
+
   private List<Client> owners(int count, int each, String name) {
     List<Client> owners = IntStream.range(0, count).mapToObj(_ -> rig.connect(0)).toList();
     for (Client owner : owners) {

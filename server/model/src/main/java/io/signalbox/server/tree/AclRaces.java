@@ -20,6 +20,7 @@ public final class AclRaces {
   private final Map<String, Long> mzxids = new HashMap<>();
   private boolean hasLostToSet;
   private long lostAtVersion = Holds.NEVER;
+  private long firstVersion = Long.MAX_VALUE;
   private boolean isUrgent;
   private boolean holdsInAdvance;
 
@@ -51,6 +52,12 @@ public final class AclRaces {
 
   boolean hasLostToSet() {
     return firstStep.hasLostToSet;
+  }
+
+  /** The earliest read version of the attempts that have asked, this one's included. */
+  long firstVersion(long version) {
+    firstVersion = Math.min(firstVersion, version);
+    return firstVersion;
   }
 
   /** Has this unit of work place holds though it has not lost yet. */

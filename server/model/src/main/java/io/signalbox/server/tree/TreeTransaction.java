@@ -399,8 +399,12 @@ public final class TreeTransaction extends Tree {
     Nodes nodes = tables().nodes();
     boolean concernsQuotas = false;
     // Neither sets nor new quotas may keep a cleanup from its nodes.
-    boolean ignoresSets =
-        aclRaces != null && hasLostToSet(aclRaces) && (shareAll || aclRaces.holdsInAdvance());
+    boolean hasLostToSet = aclRaces != null && hasLostToSet(aclRaces);
+    boolean mustWin =
+        aclRaces != null
+            && aclRaces.holdsInAdvance()
+            && (hasLostToSet || mayHaveLostToQuota(aclRaces.firstVersion(view.version())));
+    boolean ignoresSets = mustWin || (hasLostToSet && shareAll);
     for (PathEntry entry = entries.first(); entry != null && builder.fits(); entry = entry.next()) {
       String path = entry.path();
       // A quota counts from the old length.
@@ -432,7 +436,7 @@ public final class TreeTransaction extends Tree {
     if (concernsQuotas) {
       startNewQuotas();
     }
-    quotas.finish(aclRaces != null && shareAll, builder);
+    quotas.finish(mustWin || (aclRaces != null && shareAll), builder);
     if (ignoresSets) {
       quotas.doubtCounts(builder);
     }
