@@ -17,6 +17,6 @@
 
 **Cost.** On such disks, a quota that is made just then can count a deleted lock until its next recount. That took up to 8 s.
 
-**What stays.** A large session, or one far back in a crowd, still loses two races.
+**What stays.** A large session, or one far back in a crowd, still loses two races. And one lost race leaves little to spare: a tenth round, with 20 sessions, new watches and no idle core, ended at T + 5.01 s. We did not trace it.
 
 **Test.** `EarlyCleanupTest.soDoesOneWhoseQuotaIsBeingSet`. Only the real rounds show the second row.

@@ -329,6 +329,8 @@ class MovedWatchTest {
   @Test
   void aListenerThatIsAwayForLongKeepsItsSharedEvents() {
     missSharedEvents();
+    killServers(old);
+    old.runFor(Duration.ofSeconds(1));
     move();
 
     assertThat(eventsAfterALongAbsence(rig)).containsExactly("CREATED /a", "DELETED /a");
