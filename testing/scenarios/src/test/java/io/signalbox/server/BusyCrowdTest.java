@@ -62,6 +62,27 @@ class BusyCrowdTest {
   }
 
   @Test
+  void thoseWhoLeaveAmidLongWritesGiveTheirTurnsBack() {
+    Rig rig = rigWithHeap(2048);
+    List<Client> crowd = crowd(rig, 41);
+    slowDown(rig);
+    String value = "v".repeat(900_000);
+
+    for (Client leaver : crowd.subList(1, crowd.size())) {
+      leaver.send(set(pathOf(leaver), value));
+      rig.runFor(ofMillis(100));
+      leaver.cut();
+      rig.runFor(ofMillis(900));
+    }
+
+    Client last = crowd.getFirst();
+    int call = last.send(set(pathOf(last), value));
+    rig.runFor(ofSeconds(5));
+    assertThat(last.hasReply(call)).isTrue();
+    assertThat(last.reply(call).error()).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
   void butThoseWhoWaitAndPingAreNotRefused() {
     Rig rig = rigWithHeap(64);
     List<Client> crowd = crowd(rig, 800);

@@ -171,6 +171,11 @@ public abstract class Account {
     return writeRoom(isWritePipelined).recentNanos();
   }
 
+  /** Whether it awaits a turn of its own loop, which a long write does not. */
+  public final boolean mayGiveUpWrite() {
+    return holding().ordinary instanceof Turn turn && turn.isWanted();
+  }
+
   /** Gives up the turn that it {@linkplain #awaitWrite awaits}, and tells whether it could. */
   public final boolean giveUpWrite() {
     if (!(holding().ordinary instanceof Turn turn && turn.isWanted())) {

@@ -59,10 +59,10 @@ class WritingStep extends Step implements WriteListener {
     if (session.connection.tryWrite(calls.size(), nodes, bytes)) {
       submit(upkeep, early);
     } else {
-      if (mayGiveUp) {
+      session.connection.awaitWrite(calls.size(), nodes, bytes, count -> submitLate(count, upkeep));
+      if (mayGiveUp && session.connection.mayGiveUpWrite()) {
         giveUpInTime();
       }
-      session.connection.awaitWrite(calls.size(), nodes, bytes, count -> submitLate(count, upkeep));
     }
   }
 
@@ -83,14 +83,12 @@ class WritingStep extends Step implements WriteListener {
         };
     Duration wait = Duration.ofNanos(Math.max(leftNanos, halfNanos / LEAST_WAITS));
     patience = session.context.loop().schedule(wait, look);
-    connection.whenClosed(this::endPatience);
   }
 
   private void endPatience() {
     if (patience != null) {
       patience.cancel();
       patience = null;
-      session.connection.whenClosed(null);
     }
   }
 
