@@ -200,8 +200,8 @@ class Crowd(Program):
 class Witnesses(Program):
     """Stock Java clients."""
 
-    def __init__(self, cores, servers, count, timeout, pause_ms, name="java", inside=(), watch=()):
-        super().__init__([*inside, java(), "-Xmx400m", "-Xss256k", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", jars("chaos"), HERE + "/Auditor.java", servers, count, timeout, pause_ms, ORIGIN, name, *watch], cores)
+    def __init__(self, cores, servers, count, timeout, pause_ms, name="java", inside=(), watch=(), source="Auditor"):
+        super().__init__([*inside, java(), "-Xmx400m", "-Xss256k", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", jars("chaos"), "%s/%s.java" % (HERE, source), servers, count, timeout, pause_ms, ORIGIN, name, *watch], cores)
         self.name, self.count = name, count
 
     def states(self, state, since=0):

@@ -6,6 +6,7 @@
   up STORES SERVERS [SETTING...]   each server gets a core, and the stores share STORE_CORES (1). 'tls' is a setting too
   A COMMAND, B COMMAND             for one of two crowds: see crowd/main.go
   java NAME COUNT T PAUSE [PATH]   stock clients: see Auditor.java
+  writers NAME COUNT T PAUSE       stock clients whose effects 'check NAME...' looks up: see Refusals.java
   wait SECONDS [STEP], kill|term|start|pause|resume NODE..., disk MILLIS [NODE...], census GROUP DIRS, metrics PATTERN, sh COMMAND
 
 Exits with 1 if a live session was lost, an answer was wrong or a node stopped by itself."""
@@ -47,6 +48,12 @@ def run():
             [say(l) for l in crowd.lines[known:] if l.split()[0] in ("TALLY", "CODES", "WHERE", "STORY")]
         elif verb == "java":
             stock.append(Witnesses(rest, cluster.connect, *map(int, words[1:4]), words[0], watch=words[4:]).tell())
+        elif verb == "writers":
+            stock.append(Witnesses(rest, cluster.connect, *map(int, words[1:4]), words[0], source="Refusals").tell())
+        elif verb == "check":
+            for j in (j for j in stock if j.name in words):
+                refused = j.tell("check", 40).rows("REFUSED")
+                say(*j.rows("TALLY")[0], "refusals", len(refused), [" ".join(w[2:]) for w in sorted(refused, key=lambda w: float(w[5]))[:4]], collections.Counter(int(float(w[2])) for w in refused))
         elif verb == "wait":
             follow(float(words[0]), *loads, *stock, step=float((words + [10])[1]), more=machine)
         elif verb in SIGNALS:
