@@ -95,6 +95,15 @@ So we timed b86b5359, which has a later day's fixes too, in turn with itself les
 **At 100,000, sharing the cores is that cost,** by the two turns that the host left alone. At 140,000 it costs nothing, and neither has the better p99. It is only how `local` lays out one machine, and it gains beside other work, so it stays.
 The later fixes have left the multiple about where it was, though that compares two hosts.
 
+The fixes for overloads came later still. 0ac636c3 has them, and took turns with b86b5359 at 120,000. Their CPU is the same, and the p99 differs far more between runs than between the two.
+
+| | b86b5359 | 0ac636c3 |
+|---|---|---|
+| Stolen cores | 0.83/0.01/0.01 | 1.62/0.01/0.01 |
+| The servers' CPU | 107/105/107 | 103/108/107 |
+| Write p50 | 27/25/13 | 32/17/14 |
+| Write p99 | 84/451/24 | 188/104/28 |
+
 ## Ten minutes at 150,000
 
 This is one run of 31ffb120 on 32 Zen 5 cores, whose probe takes 15 µs. Nothing else ran but a few shell commands, and 0.09 cores were stolen. No answer was wrong, and no session expired. 0.6 was not run there.
