@@ -10,10 +10,10 @@ If you are new here, begin with [the twenty to read first](read-first.md).
 | architecture | The goals, the store contract, the keys and the modules | [12](#decisions-architecture) |  |
 | store | Raft, replication, disks and FoundationDB | [33](#decisions-store) | [67](#bugs-store) |
 | requests | The read and write paths, contention and their speed | [38](#decisions-requests) | [18](#bugs-requests) |
-| sessions | Handshakes, heartbeats, expiry, ephemerals and locks | [28](#decisions-sessions) | [64](#bugs-sessions) |
+| sessions | Handshakes, heartbeats, expiry, ephemerals and locks | [28](#decisions-sessions) | [66](#bugs-sessions) |
 | watches | Subscriptions, events and catching up after a reconnect | [26](#decisions-watches) | [62](#bugs-watches) |
 | clients | The wire protocol and the client libraries | [7](#decisions-clients) | [29](#bugs-clients) |
-| capacity | Overload, memory, quotas and a full store | [17](#decisions-capacity) | [43](#bugs-capacity) |
+| capacity | Overload, memory, quotas and a full store | [17](#decisions-capacity) | [44](#bugs-capacity) |
 | security | ACLs, authentication, TLS and the audit log | [8](#decisions-security) | [13](#bugs-security) |
 | recovery | Backup, restore, the archive and the standby | [17](#decisions-recovery) | [63](#bugs-recovery) |
 | migration | Import, export and planned moves | [7](#decisions-migration) | [29](#bugs-migration) |
@@ -470,6 +470,8 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [Long writes to a busy server lie unread until their sessions expire](bugs/sessions/bug-long-writes-lie-unread-until-their-sessions-expire.md)
 - 2027-01-10 [Restoring watches starved the handshakes behind them](bugs/sessions/bug-restoring-watches-starved-handshakes.md)
 - 2027-01-10 [Sets under a quota made a lock late on slow disks](bugs/sessions/bug-sets-under-a-quota-made-a-lock-late.md)
+- 2027-01-11 [A changing quota made a lock late on slow disks](bugs/sessions/bug-a-changing-quota-made-a-lock-late.md)
+- 2027-01-11 [A cleanup that was sent again counted no conflict](bugs/sessions/bug-a-cleanup-that-was-sent-again-counted-no-conflict.md)
 
 ## Bugs: watches
 
@@ -612,6 +614,7 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [Short unsent frames filled the heap](bugs/capacity/bug-short-unsent-frames-filled-the-heap.md)
 - 2027-01-10 [Slow disks collapse the rate of a busy crowd, and its clients leave](bugs/capacity/bug-slow-disks-collapse-a-busy-crowds-rate.md)
 - 2027-01-10 [Under a limit, one restart kept idle caches reconnecting for good](bugs/capacity/bug-a-limit-kept-caches-reconnecting.md)
+- 2027-01-11 [A closed connection kept a long write's turn](bugs/capacity/bug-a-closed-connection-kept-a-long-writes-turn.md)
 - 2027-01-11 [Deposits made a multi too large](bugs/capacity/bug-deposits-made-a-multi-too-large.md)
 
 ## Bugs: security
@@ -878,4 +881,6 @@ The [measurements](#measurements) and the [experiments](#experiments) are not di
 - 2027-01-10 [Trying to break the fixes of 0.6](experiments/trying-to-break-the-fixes-of-0-6.md)
 - 2027-01-10 [Trying to break the store's new start and catching up](experiments/breaking-the-new-start.md)
 - 2027-01-11 [Breaking the fixes of the store](experiments/breaking-the-fixes-of-the-store.md)
+- 2027-01-11 [Breaking the refusals of an overload](experiments/breaking-the-refusals-of-an-overload.md)
 - 2027-01-11 [Breaking the shared folds, late logins and the reserve of watches](experiments/breaking-folds-late-logins-and-the-reserve.md)
+- 2027-01-11 [Moving sessions that are away, and racing cleanups again](experiments/moving-sessions-that-are-away.md)
